@@ -20,6 +20,16 @@ after a long stop.
 
 **Test.** `a_growing_lag_is_written_…` in `crates/node/src/upkeep/samples.rs`.
 
+## Lag read 0 when most taps trailed
+
+**Cause.** It was measured against the median watermark, which is then a trailing tap's.
+
+**Fix.** It is measured against the foremost watermark that a right clock can have.
+
+**Cost.** Healthy taps show the spread between them from the front, and no longer from the middle.
+
+**Test.** `lag_is_measured_against_the_foremost_right_clock_…` in `crates/cluster/src/node/lag/tests.rs`.
+
 ## After retention, a clean day got the removed days' gaps and drops
 
 **Cause.** Samples hold running totals. With no earlier minute in the sink, they were taken to have begun at zero.

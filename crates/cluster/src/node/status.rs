@@ -64,8 +64,8 @@ impl Node {
             load: self.controller.fresh_report(node, now).map(|report| report.load),
             clock_error_us: self.clocks.error_us(cluster, node, now),
         });
-        let (typical_us, highest_us) =
-            (self.lags.typical_watermark_us(cluster), cluster.highest_position_us());
+        let (front_us, highest_us) =
+            (self.lags.front_us(cluster, self.clocks.latest_us(cluster, now)), cluster.highest_position_us());
         let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {
             let lag = self.lags.of(id);
             TapStatus {
@@ -77,10 +77,10 @@ impl Node {
                 },
                 feed: tap.feed.map(|feed| feed.id),
                 watermark_us: lag.watermark_us(),
-                lag_us: typical_us
+                lag_us: front_us
                     .zip(lag.watermark_us())
                     .filter(|_| tap.until_us.is_none())
-                    .map(|(typical_us, own_us)| typical_us.saturating_sub(own_us)),
+                    .map(|(front_us, own_us)| front_us.saturating_sub(own_us)),
                 waived_us: (tap.given_up_us > 0 && !tap.retired).then_some(tap.given_up_us),
                 gap_us: cluster
                     .gaps_us

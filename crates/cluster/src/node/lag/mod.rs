@@ -257,8 +257,19 @@ impl LagTracker {
 
     /// The median watermark of the running taps, so that a few wrong clocks cannot drag it along.
     pub fn typical_watermark_us(&self, cluster: &ClusterState) -> Option<u64> {
+        median(self.running_watermarks_us(cluster))
+    }
+
+    /// The watermark that a tap's lag is measured against: the foremost, since most taps may trail. Beyond `latest_us`
+    /// a clock is wrong, and counts only if most taps are that far.
+    pub fn front_us(&self, cluster: &ClusterState, latest_us: Option<u64>) -> Option<u64> {
+        let credible = self.running_watermarks_us(cluster).filter(|&us| us <= latest_us.unwrap_or(u64::MAX));
+        credible.max().max(self.typical_watermark_us(cluster))
+    }
+
+    fn running_watermarks_us(&self, cluster: &ClusterState) -> impl Iterator<Item = u64> {
         let running = self.taps.iter().zip(cluster.taps.iter()).filter(|(_, tap)| tap.until_us.is_none());
-        median(running.filter_map(|(lag, _)| lag.watermark_us()))
+        running.filter_map(|(lag, _)| lag.watermark_us())
     }
 
     /// How much of a record's deadline had gone by at `at`. It runs from when the slowest live tap's

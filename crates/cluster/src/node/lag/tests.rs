@@ -222,3 +222,14 @@ fn long_batches_neither_shorten_the_wait_nor_make_a_tap_look_later_than_it_is() 
         assert!(patience_ms(29, stall_at_ms) >= 1000, "{stall_at_ms}");
     }
 }
+
+#[test]
+fn lag_is_measured_against_the_foremost_right_clock_even_if_most_taps_trail() {
+    let mut listener = Listener::new();
+    let (typical_us, Listener { cluster, lags, now, .. }) = (listener.present_us(), &mut listener);
+    let watermark_us = typical_us + 20 * SECOND;
+    lags.handle_heartbeat(cluster, *now, 0, Heartbeat { watermark_us, ..Default::default() });
+    assert_eq!(lags.typical_watermark_us(cluster), Some(typical_us));
+    assert_eq!(lags.front_us(cluster, Some(watermark_us)), Some(watermark_us));
+    assert_eq!(lags.front_us(cluster, Some(watermark_us - 1)), Some(typical_us));
+}
