@@ -8,6 +8,9 @@ Any one peer's word was enough, so two wrong nodes would also have convinced eac
 **Fix.** A node publishes nothing, and as leader keeps nothing up, until the check has passed. It repeats it twice a second until then, and exits if it fails.
 A peer now says whether it has passed the check itself. One that has decides. While none has, most of the nodes that are up must agree.
 
+Asking every member was wrong: a cluster of one that restarted before an added node's first start would not publish. It asks those
+that commits count on.
+
 A marker in S3, like a directory's, would not do. Released sinks have none, and a wrong node of a new cluster would make its own.
 
 **Cost.** A node that restarts publishes only once a peer can read the sink; a commit needs a peer anyway. A wrong node that started in an outage

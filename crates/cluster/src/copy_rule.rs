@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use crate::state::{ClusterState, ObjectRef};
+use crate::state::{ClusterState, Member, ObjectRef};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::status::Membership;
 
@@ -62,11 +62,17 @@ pub(crate) fn holders_where(object: &ObjectRef, counts: impl Fn(NodeId) -> bool)
     object.holders.iter().copied().filter(|&node| counts(node)).collect()
 }
 
-/// The nodes that the cluster counts on. One that was added counts from its first start, so that a cluster of one
-/// goes on meanwhile. A new cluster waits for those that it was founded with.
+impl ClusterState {
+    /// The nodes that the cluster counts on. One that was added counts from its first start, so that a cluster of one
+    /// goes on meanwhile. A new cluster waits for those that it was founded with.
+    pub fn counted_nodes(&self) -> impl Iterator<Item = &Member> {
+        let is_new = self.totals.committed_bytes == 0;
+        self.nodes().map(|(_, member)| member).filter(move |member| is_new || member.epoch > 0)
+    }
+}
+
 pub(crate) fn count_nodes(cluster: &ClusterState) -> usize {
-    let is_new = cluster.totals.committed_bytes == 0;
-    cluster.nodes().filter(|(_, member)| is_new || member.epoch > 0).count()
+    cluster.counted_nodes().count()
 }
 
 /// The sites that have an active node which passes `test`.

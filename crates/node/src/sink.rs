@@ -117,7 +117,7 @@ impl NodeSink {
     /// False if too few of the other nodes can tell. `cause` is added to the error.
     async fn ask(&self, cluster: &ClusterState, peers: &mut Peers, cause: &str) -> anyhow::Result<bool> {
         let Shared { sink, node, mark, .. } = &*self.0;
-        let others = || cluster.nodes().map(|(_, member)| member).filter(|other| other.spec.name != *node);
+        let others = || cluster.counted_nodes().filter(|other| other.spec.name != *node);
         let asked = others().map(|other| {
             let answer = peers.check_mark(&other.spec, *mark);
             async move { (answer.await, other.spec.name.as_str()) }

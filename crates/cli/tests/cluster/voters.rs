@@ -62,6 +62,11 @@ fn a_cluster_of_one_goes_on_while_an_added_voter_has_yet_to_start() {
     let added = NodeEntry { name, address, ..rig.cluster.config.nodes[0].clone() };
     rig.cluster.change(Admin::AddNode(crosstap_node::node_spec(&added))).unwrap();
     assert_exports(&mut rig, 1);
+    // It has nobody to ask whether its sink is the cluster's.
+    rig.cluster.nodes[0].stop().unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    wait(&mut rig, "serve again", |status| status.ready);
+    assert_exports(&mut rig, 2);
 }
 
 #[test]
