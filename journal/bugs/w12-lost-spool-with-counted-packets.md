@@ -13,3 +13,5 @@ counted but not yet acknowledged were refused too.
 **Cost.** Some packets that are in no record are called doubtful: all that a new agent has refused before a shard first takes its time.
 
 **Test.** `a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_packets` in `crates/protocol`.
+
+The script that found it hits the overlap only by chance. With 250 ms batches it did so in 2 of 12 takeovers, and both went to `doubtful` spools.

@@ -119,7 +119,8 @@ pub enum ToTap {
     /// The feed is registered. Sent again when its end is committed, or the nodes or `max-lag` change.
     Welcome {
         took_over: bool,
-        ended: bool,
+        /// Where the feed ends, as far as the cluster state knows.
+        until_us: Option<u64>,
         nodes: Vec<NodeAddress>,
         max_lag_us: u64,
     },
@@ -153,6 +154,8 @@ pub struct Credit {
     pub analysed_us: u64,
     /// How many bytes of that and later steps the tap may have waiting at the node.
     pub share_bytes: u64,
+    /// How many data messages the node has read from this link.
+    pub received_messages: u64,
 }
 
 /// What a tap needs to work out [the cluster's clock](crate::clock::ClusterClock).

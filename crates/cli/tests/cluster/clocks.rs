@@ -228,3 +228,20 @@ fn a_reset_that_could_not_export_every_connection_is_refused_before_it_retires_a
     fail_with(&mut rig.command("admin reset-time"), "no readable copy");
     assert_ne!(wait(&mut rig, "answer", |_| true).taps[0].state, TapState::Retired);
 }
+
+#[test]
+fn a_file_that_was_too_far_ahead_goes_on_once_its_time_has_come() {
+    let (mut rig, clock) = (Rig::start(1, &["a"], IDLE_TIMEOUT), ShiftedClock::new(-HOUR_S));
+    let node = clock.restart_node(&mut rig, 0);
+    let frames = [7200, 1800].into_iter().flat_map(|ago_s| pcap_syn(wall_us() - ago_s * SECOND, 1));
+    let file: Vec<_> = PCAP_HEADER.map(u32::to_le_bytes).concat().into_iter().chain(frames).collect();
+    std::fs::write(rig.dir.path().join("a.pcap"), file).unwrap();
+    let feed = "tap --name a --read a.pcap";
+    let text = fail_with(&mut clock.give_to(rig.command(feed)), "refused from a frame dated");
+    assert_eq!(printed_counter(&text, "counted"), 1);
+    drop(node);
+
+    rig.cluster.nodes[0].start().unwrap();
+    assert_eq!(printed_counter(&succeed(&mut rig.command(feed)), "counted"), 2);
+    assert_eq!(sightings(&rig.wait_for_export(2)), 2);
+}

@@ -1,7 +1,7 @@
 //! How far ahead of the analysis this node lets taps send.
 
 use super::Node;
-use crosstap_protocol::messages::{Credit, ToTap};
+use crosstap_protocol::messages::Credit;
 use crosstap_timing::{MILLISECOND, SteadyTime};
 
 /// Sparse recorded traffic passes thousands of steps a second, and each credit goes to every tap.
@@ -18,7 +18,11 @@ pub(super) struct Credits {
 
 impl Node {
     pub(super) fn credit(&self) -> Credit {
-        Credit { analysed_us: self.analysed_us(), share_bytes: self.credits.share_bytes }
+        Credit {
+            analysed_us: self.analysed_us(),
+            share_bytes: self.credits.share_bytes,
+            received_messages: 0,
+        }
     }
 
     pub(super) fn renew_credit(&mut self) {
@@ -31,6 +35,6 @@ impl Node {
     pub(super) fn send_credit(&mut self) {
         let credit = self.credit();
         (self.credits.analysed_us, self.credits.sent_at) = (credit.analysed_us, self.cx.now);
-        self.sessions.send_to_all(&mut self.cx, &ToTap::Credit(credit));
+        self.sessions.send_credit(&mut self.cx, credit);
     }
 }

@@ -10,7 +10,9 @@ use super::shards::Shards;
 use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::ShardId;
-use crosstap_protocol::messages::{Credit, Data, FeedEnd, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap};
+use crosstap_protocol::messages::{
+    Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap,
+};
 use crosstap_timing::{LEADER_FIRST_US, RETRY_US, SteadyTime};
 
 const CREDIT_SLACK_BYTES: u64 = 64 << 20;
@@ -33,7 +35,9 @@ struct TapSession {
     /// Where its input ends, until the cluster state has that.
     end: Option<FeedEnd>,
     waiting: Option<Waiting>,
-    told_of_end: bool,
+    told_until_us: Option<u64>,
+    watermark_us: u64,
+    received_messages: u64,
     /// What it has sent ahead of the analysis.
     ahead: Outstanding,
 }
@@ -84,6 +88,14 @@ impl TapSessions {
         })
     }
 
+    /// Whether the link is an agent's, of a tap that is declared and not retired.
+    pub fn is_in_service(&self, cluster: &ClusterState, link: LinkId) -> bool {
+        let session = self.sessions.get(&link).filter(|session| session.hello.is_some());
+        session
+            .and_then(|session| session.tap_id(cluster))
+            .is_some_and(|tap| !cluster.taps[usize::from(tap)].retired)
+    }
+
     pub fn handle_hello(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
         let layout = cx.cluster.layout;
@@ -107,6 +119,7 @@ impl TapSessions {
     /// credit last changed.
     pub fn admits(&mut self, cx: &mut Context, id: LinkId, data: &Data, credit: Credit) -> bool {
         let Some(session) = self.sessions.get_mut(&id) else { return false };
+        session.received_messages += 1;
         session.ahead.forget_before(credit.analysed_us + 1);
         let admitted = data.step_start_us == cx.cluster.layout.floor(data.step_start_us)
             && session.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
@@ -120,8 +133,10 @@ impl TapSessions {
         admitted
     }
 
-    pub fn handle_end(&mut self, link: LinkId, end: Option<FeedEnd>) {
-        self.sessions.entry(link).and_modify(|session| session.end = end);
+    pub fn handle_heartbeat(&mut self, link: LinkId, beat: &Heartbeat) {
+        if let Some(session) = self.sessions.get_mut(&link) {
+            (session.end, session.watermark_us) = (beat.end, beat.watermark_us);
+        }
     }
 
     /// Compares every session with the cluster state, and proposes the changes that they wait for. `leads`
@@ -157,22 +172,37 @@ impl TapSessions {
         self.sessions.keys().for_each(|&link| cx.emit(Output::ToTap { link, message: message.clone() }));
     }
 
+    pub fn send_credit(&self, cx: &mut Context, credit: Credit) {
+        self.sessions.iter().for_each(|(&link, session)| session.send_credit(cx, link, credit));
+    }
+
     pub fn send_acks(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {
         self.sessions.iter().for_each(|(&id, session)| session.send_acks(cx, id, shards, ids));
     }
 }
 
 impl TapSession {
+    fn tap_id(&self, cluster: &ClusterState) -> Option<TapId> {
+        self.registered.map(|registered| registered.tap).or_else(|| cluster.tap_named(&self.name))
+    }
+
+    fn send_credit(&self, cx: &mut Context, link: LinkId, credit: Credit) {
+        let message = ToTap::Credit(Credit { received_messages: self.received_messages, ..credit });
+        cx.emit(Output::ToTap { link, message });
+    }
+
     /// Returns false if the tap has been turned away.
     fn review(&mut self, cx: &mut Context, id: LinkId, review: &mut Review) -> bool {
         let Some(hello) = self.hello else { return true };
         let cluster = cx.cluster.clone();
         let waiting = self.waiting.unwrap_or(Waiting { since: cx.now, next_proposal: SteadyTime::ZERO });
         let has_waited = cx.now - waiting.since > LEADER_FIRST_US;
-        let tap_id =
-            self.registered.map(|registered| registered.tap).or_else(|| cluster.tap_named(&self.name));
+        let tap_id = self.tap_id(&cluster);
         let tap = tap_id.map(|tap| &cluster.taps[usize::from(tap)]);
-        if let Some(reason) = rejection(&cluster, tap, hello, review.leads && has_waited) {
+        // A recording that is fed again may go further than it did before.
+        let goes_on =
+            !hello.live && tap.and_then(|tap| tap.until_us).is_some_and(|us| us < self.watermark_us);
+        if let Some(reason) = rejection(&cluster, tap, hello, goes_on, review.leads && has_waited) {
             cx.emit(Output::ToTap {
                 link: id,
                 message: ToTap::Rejected(format!("tap {} {reason}", self.name)),
@@ -186,7 +216,9 @@ impl TapSession {
         let is_current = tap.feed.is_some_and(|feed| feed.id == hello.feed);
         let change = if is_current {
             self.welcome(cx, id, tap_id, tap, review);
-            self.end.filter(|_| tap.until_us.is_none()).map(|end| TapChange::Finish { feed: hello.feed, end })
+            let end = self.end.filter(|_| tap.until_us.is_none());
+            let finish = end.map(|end| TapChange::Finish { feed: hello.feed, end });
+            finish.or(goes_on.then_some(TapChange::Resume { feed: hello.feed }))
         } else {
             Some(TapChange::Admit { feed: hello.feed, live: hello.live })
         };
@@ -206,18 +238,18 @@ impl TapSession {
     fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &Review) {
         let is_new =
             self.registered.replace(RegisteredFeed { tap: tap_id, incarnation: tap.incarnation }).is_none();
-        let (took_over, ended) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us.is_some());
-        if std::mem::replace(&mut self.told_of_end, ended) != ended || is_new || review.has_news {
+        let (took_over, until_us) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us);
+        if std::mem::replace(&mut self.told_until_us, until_us) != until_us || is_new || review.has_news {
             let message = ToTap::Welcome {
                 took_over,
-                ended,
+                until_us,
                 nodes: review.nodes.to_vec(),
                 max_lag_us: review.max_lag_us,
             };
             cx.emit(Output::ToTap { link, message });
         }
         if is_new {
-            cx.emit(Output::ToTap { link, message: ToTap::Credit(review.credit) });
+            self.send_credit(cx, link, review.credit);
             self.send_acks(cx, link, review.shards, &review.shards.ids());
         }
     }
@@ -233,26 +265,30 @@ impl TapSession {
 }
 
 /// Why the feed of `hello` is rejected for `tap`. Unless the cluster state is `surely_current`, only what
-/// cannot change counts.
+/// cannot change counts. `goes_on` says that it has more than its committed end.
 fn rejection(
     cluster: &ClusterState,
     tap: Option<&Tap>,
     hello: Hello,
+    goes_on: bool,
     surely_current: bool,
 ) -> Option<&'static str> {
     let is_fenced = tap.is_some_and(|tap| tap.fenced.contains(&hello.feed));
     let is_current = tap.and_then(|tap| tap.feed).is_some_and(|feed| feed.id == hello.feed);
-    if !hello.live && (is_fenced || (surely_current && !is_current)) && cluster.has_live_tap() {
+    if !hello.live && (is_fenced || (surely_current && (goes_on || !is_current))) && cluster.has_live_tap() {
         return Some(
             "is a recording, which a cluster with live taps does not take; use `crosstap analyze` for it",
         );
     }
     match tap {
         None if surely_current => Some("is not declared; add it with `crosstap admin add-tap`"),
-        Some(tap) if tap.retired && surely_current => {
+        Some(tap) if tap.retired && (surely_current || is_current) => {
             Some("is retired; bring it back with `crosstap admin add-tap`")
         }
         Some(_) if is_fenced => Some("has been taken over by a later agent"),
+        Some(tap) if goes_on && is_current && surely_current && !tap.can_resume(cluster.layout) => Some(
+            "ended earlier when this input was last fed, and cannot go on; use `crosstap analyze` for it",
+        ),
         _ => None,
     }
 }

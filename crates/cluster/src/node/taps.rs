@@ -8,7 +8,9 @@ use super::{LinkId, Node};
 impl Node {
     pub(super) fn handle_tap(&mut self, link: LinkId, message: ToNode) {
         let (credit, cx) = (self.credit(), &mut self.cx);
-        if let ToNode::Heartbeat(beat) = &message {
+        if let ToNode::Heartbeat(beat) = &message
+            && self.sessions.is_in_service(&cx.cluster, link)
+        {
             self.clocks.handle_tap(link, beat.clock, cx.now);
         }
         match (message, self.sessions.registered(link)) {
@@ -18,7 +20,7 @@ impl Node {
                 // look late.
                 beat.watermark_us -=
                     self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now).unwrap_or(0);
-                self.sessions.handle_end(link, beat.end);
+                self.sessions.handle_heartbeat(link, &beat);
                 self.refusals.handle_counters(tap, &beat.counters, cx.now);
                 self.lags.handle_heartbeat(&cx.cluster, cx.now, tap, beat);
             }

@@ -203,6 +203,15 @@ impl ClusterState {
                     tap.missing_from_us = end.missing_from_us;
                 }
             }
+            TapChange::Resume { feed } => {
+                let is_current =
+                    tap.feed.is_some_and(|current| current.id == feed) && !tap.fenced.contains(&feed);
+                let is_over = tap.is_over(self.lowest_position_us());
+                if is_current && is_over && tap.can_resume(self.layout) && !self.has_live_tap() {
+                    let tap = self.changed_tap_mut(id);
+                    (tap.until_us, tap.broken) = (None, false);
+                }
+            }
             TapChange::GiveUp { before_us } => {
                 if before_us > tap.given_up_us && tap.feed.is_none_or(|feed| feed.live) {
                     self.tap_mut(id).given_up_us = before_us;

@@ -103,4 +103,6 @@ pub enum TapChange {
     /// A new feed takes the tap over, and recordings stay apart from live taps: a recorded feed is void while any
     /// live one is unfinished, and a live feed turns away every recording that the shards still wait for.
     Admit { feed: u64, live: bool },
+    /// A recording that broke off is fed again, and now goes further.
+    Resume { feed: u64 },
 }

@@ -3,6 +3,8 @@
 use crosstap_protocol::admin::TapSpec;
 use serde::{Deserialize, Serialize};
 
+use crate::settings::Layout;
+
 const FENCED_FEEDS_KEPT: usize = 8;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,6 +64,11 @@ impl Tap {
     /// Whether it has a live feed that has not ended.
     pub fn is_live(&self) -> bool {
         self.until_us.is_none() && self.feed.is_some_and(|feed| feed.live)
+    }
+
+    /// Whether its input broke off between two steps. A shard takes no more of a step that it has had.
+    pub fn can_resume(&self, layout: Layout) -> bool {
+        self.broken && self.until_us.is_some_and(|until_us| until_us == layout.floor(until_us))
     }
 
     /// Whether every shard is past the tap's end, given the lowest committed position.

@@ -1,11 +1,13 @@
 //! The tap's side of the protocol: it keeps every slice until the cluster has acknowledged it.
 
+mod backlog;
 mod shard_queue;
 #[cfg(test)]
 mod tests;
 
 use std::collections::VecDeque;
 
+use backlog::Backlog;
 use crosstap_slice::{Batch, Grid, Slice};
 use shard_queue::{ShardQueue, cost_bytes};
 
@@ -80,6 +82,7 @@ pub struct TapBuffer {
     queues: Vec<ShardQueue>,
     nodes: Vec<NodeAddress>,
     sessions: Vec<Option<NodeSession>>,
+    backlogs: Vec<Backlog>,
     /// The end of the last batch, and when that was pushed.
     captured_us: u64,
     pushed_at: SteadyTime,
@@ -88,8 +91,8 @@ pub struct TapBuffer {
     took_over: bool,
     settled_us: u64,
     end: Option<FeedEnd>,
-    /// Whether the cluster state knows where the feed ends.
-    end_is_committed: bool,
+    /// The latest end of the feed that the cluster state is known to have had.
+    committed_end_us: Option<u64>,
     rejection: Option<String>,
     is_leaving: bool,
     counters: TapCounters,
@@ -115,9 +118,9 @@ struct NodeSession {
     next_heartbeat: SteadyTime,
     /// A heartbeat follows the batch's slices, since one ahead of them would show the watermark of the last batch.
     has_new_batch: bool,
-    /// How much of the unsent time the cluster has caused, by withholding credit or moving a shard. `None` is
-    /// all of it.
-    excused_us: Option<u64>,
+    sent_messages: u64,
+    /// Where the node believes that the feed ends.
+    until_us: Option<u64>,
 }
 
 impl NodeSession {
@@ -157,6 +160,7 @@ impl TapBuffer {
             held_bytes: 0,
             queues: (0..hello.shards).map(|_| ShardQueue::default()).collect(),
             sessions: nodes.iter().map(|_| None).collect(),
+            backlogs: nodes.iter().map(|_| Backlog::default()).collect(),
             nodes,
             captured_us: 0,
             pushed_at: SteadyTime::ZERO,
@@ -164,7 +168,7 @@ impl TapBuffer {
             took_over: false,
             settled_us: 0,
             end: None,
-            end_is_committed: false,
+            committed_end_us: None,
             rejection: None,
             is_leaving: false,
             counters: TapCounters::default(),
@@ -234,6 +238,7 @@ impl TapBuffer {
             }
             self.queues[shard].gaps = Spans::default();
         }
+        self.backlogs.fill_with(Backlog::default);
         (self.captured_us, self.settled_us, self.lead_in_us) = (0, 0, None);
     }
 
@@ -275,7 +280,7 @@ impl TapBuffer {
 
     /// Whether the cluster needs nothing more of what was pushed, so that the agent may exit.
     pub fn is_settled(&self) -> bool {
-        self.committed_us() >= self.captured_us && (self.end_is_committed || self.end.is_none())
+        self.committed_us() >= self.captured_us && self.committed_end_us >= self.end.map(|end| end.until_us)
     }
 
     /// From now on each node is sent one more heartbeat, with the counters as they are then, and nothing else.
@@ -317,6 +322,7 @@ impl TapBuffer {
     }
 
     pub fn handle_disconnected(&mut self, node: usize) {
+        self.backlogs[node].handle_disconnected(self.hello.step_us);
         for shard in self.sessions[node].take().into_iter().flat_map(|session| session.shards) {
             self.queues[shard.index()].route = None;
         }
@@ -325,12 +331,13 @@ impl TapBuffer {
     pub fn handle_message(&mut self, node: usize, message: ToTap) {
         let Some(session) = &mut self.sessions[node] else { return };
         match message {
-            ToTap::Welcome { took_over, ended, nodes, max_lag_us } => {
+            ToTap::Welcome { took_over, until_us, nodes, max_lag_us } => {
                 self.capacity.outlast(max_lag_us);
                 // The node has ignored the heartbeats so far, and needs one to date what follows.
                 (session.welcomed, session.next_heartbeat, session.has_new_batch) =
                     (true, SteadyTime::ZERO, false);
-                self.end_is_committed |= ended;
+                session.until_us = until_us;
+                self.committed_end_us = self.committed_end_us.max(until_us);
                 if took_over && !self.took_over {
                     self.took_over = true;
                     self.mark_takeover();
@@ -341,6 +348,12 @@ impl TapBuffer {
             ToTap::Credit(credit) => {
                 session.waiting.forget_before(credit.analysed_us);
                 session.credit = Some(credit);
+                if self.is_provisional {
+                    self.backlogs[node].excuse();
+                } else if !session.shards.is_empty() {
+                    self.backlogs[node]
+                        .settle(session.sent_us(&self.queues, self.captured_us), self.captured_us);
+                }
             }
             ToTap::Clocks(_) => {}
             ToTap::Rejected(reason) => self.rejection = Some(reason),
@@ -348,14 +361,19 @@ impl TapBuffer {
     }
 
     fn handle_acks(&mut self, node: usize, acks: Vec<ShardAck>) {
+        let mut is_assigned = false;
         for ack in acks {
             let shard = ack.shard;
             let Some(queue) = self.queues.get_mut(shard.index()) else { continue };
-            let former = queue.route;
+            let (former, is_new) = (queue.route, queue.assigned_version != ack.assigned_version);
             if queue.handle_ack(node, ack) {
+                is_assigned |= is_new;
                 self.reroute(shard, former, node);
             }
             self.release_acked(shard);
+        }
+        if let Some(session) = self.sessions[node].as_ref().filter(|_| is_assigned) {
+            self.backlogs[node].handle_assignment(session.sent_us(&self.queues, self.captured_us));
         }
         // A file tap that restarts sends all its slices again and needs the same acks, so it never lets nodes
         // forget them.
@@ -396,21 +414,30 @@ impl TapBuffer {
 
     /// Unsent time counts towards the watermark only if the cluster caused the backlog. So a tap on too
     /// narrow a link shows as lagging, and one that the cluster held back does not.
-    fn heartbeat(&mut self, node: usize, now: SteadyTime) -> Option<Heartbeat> {
-        let session = self.sessions[node].as_mut()?;
-        let sent_us = session.sent_us(&self.queues, self.captured_us);
-        let backlog_us = self.captured_us - sent_us;
-        let excused_us = session.excused_us.map_or(backlog_us, |excused_us| excused_us.min(backlog_us));
-        session.excused_us = Some(excused_us).filter(|_| sent_us > 0);
+    fn heartbeat(&self, node: usize, now: SteadyTime) -> Option<Heartbeat> {
+        let session = self.sessions[node].as_ref()?;
+        let backlog = &self.backlogs[node];
+        // A new link that has yet to name its shards must not show the tap as having caught up.
+        let own_us = if session.shards.is_empty() {
+            backlog.settled_own_us().min(self.captured_us - self.unsent_us(node))
+        } else {
+            backlog.own_us(session.sent_us(&self.queues, self.captured_us), self.captured_us)
+        };
         Some(Heartbeat {
-            watermark_us: if self.is_provisional { 0 } else { sent_us + excused_us },
-            watermark_age_us: if excused_us == backlog_us { now.saturating_since(self.pushed_at) } else { 0 },
+            watermark_us: if self.is_provisional { 0 } else { self.captured_us - own_us },
+            watermark_age_us: if own_us == 0 { now.saturating_since(self.pushed_at) } else { 0 },
             end: self.end,
             counters: self.counters.clone(),
             spool: self.spool,
             is_dark: self.is_dark,
             clock: None,
         })
+    }
+
+    /// The start of the oldest step that a shard lacks which was last heard of at `node`.
+    fn unsent_us(&self, node: usize) -> u64 {
+        let queues = self.queues.iter().filter(|queue| queue.last_route == Some(node));
+        queues.map(|queue| queue.sent_us).fold(self.captured_us, u64::min)
     }
 
     /// Sends the oldest step that any of the node's shards lacks, so resends go first.
@@ -426,9 +453,19 @@ impl TapBuffer {
         let has_credit =
             session.waiting.bytes() < limit_bytes && session.waiting.messages() < MAX_MESSAGES_AHEAD;
         if step_start_us > credit.analysed_us && !has_credit {
-            session.excused_us = None;
+            // On a narrow link it is messages on their way that use up the credit, while the node waits for them.
+            let on_their_way = session.sent_messages.saturating_sub(credit.received_messages);
+            if 4 * on_their_way <= session.waiting.messages() as u64 {
+                self.backlogs[node].excuse();
+            }
             return None;
         }
+        // An earlier run of this recording broke off there. The node would refuse the rest until it has heard of it.
+        if session.until_us.is_some_and(|until_us| until_us < self.captured_us) {
+            self.backlogs[node].excuse();
+            return None;
+        }
+        session.sent_messages += 1;
         let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
         for &shard in &session.shards {
             let queue = &mut self.queues[shard.index()];
@@ -471,6 +508,7 @@ impl TapBuffer {
             None => {
                 self.nodes.push(address);
                 self.sessions.push(None);
+                self.backlogs.push(Backlog::default());
             }
         }
     }
@@ -481,7 +519,6 @@ impl TapBuffer {
         }
         if let Some(session) = &mut self.sessions[node] {
             session.shards.push(shard);
-            session.excused_us = None;
         }
     }
 

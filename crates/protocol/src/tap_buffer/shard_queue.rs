@@ -20,7 +20,9 @@ pub(super) struct ShardQueue {
     pub gaps: Spans,
     /// The node that owns the shard, while it is connected.
     pub route: Option<usize>,
-    assigned_version: u64,
+    /// The same, also while it is not.
+    pub last_route: Option<usize>,
+    pub assigned_version: u64,
     /// The routed node has been sent all time before this.
     pub sent_us: u64,
     /// Some node may have seen the slices before this, so they cannot be dropped.
@@ -47,20 +49,22 @@ impl ShardQueue {
 
     /// Returns whether the shard now goes to `node`, which must be sent every slice that has no ack.
     pub fn handle_ack(&mut self, node: usize, ack: ShardAck) -> bool {
+        let ShardAck { assigned_version, committed_us, refused, .. } = ack;
         // An ack reports only what is committed, so it holds even if it comes from a former owner.
-        if ack.committed_us >= self.committed_us {
-            (self.committed_us, self.refused) = (ack.committed_us, ack.refused);
-            self.gaps.forget_before(self.committed_us);
+        if committed_us >= self.committed_us {
+            (self.committed_us, self.refused) = (committed_us, refused);
+            self.gaps.forget_before(committed_us);
         }
-        let starts_over = ack.assigned_version > self.assigned_version
-            || (ack.assigned_version == self.assigned_version && self.route.is_none());
-        if starts_over && ack.assigned_version != self.assigned_version {
-            self.sent_earlier_us = self.ever_sent_us;
-        }
+        // Any owner is better than none: a cluster that is recovered from an older state counts its versions anew.
+        let starts_over = assigned_version > self.assigned_version || self.route.is_none();
         if starts_over {
-            (self.route, self.assigned_version, self.sent_us) = (Some(node), ack.assigned_version, 0);
+            if assigned_version != self.assigned_version {
+                self.sent_earlier_us = self.ever_sent_us;
+            }
+            (self.route, self.last_route) = (Some(node), Some(node));
+            (self.assigned_version, self.sent_us) = (assigned_version, 0);
         }
-        self.sent_us = self.sent_us.max(self.committed_us);
+        self.sent_us = self.sent_us.max(committed_us);
         starts_over
     }
 
@@ -98,10 +102,13 @@ impl ShardQueue {
         let slice =
             unsent.next_if(|(step_start_us, _)| *step_start_us == self.sent_us).map(|(_, slice)| slice);
         let to_us = unsent.next().map_or(captured_us, |&(step_start_us, _)| step_start_us);
+        let mut gaps = self.gaps.clipped(self.sent_us..to_us);
+        // The shard has gone back to before an ack, and those slices are gone.
+        gaps.insert(self.sent_us..self.committed_us.min(to_us));
         let part = Part {
             shard,
             covers_us: to_us - self.sent_us,
-            gaps: self.gaps.clipped(self.sent_us..to_us),
+            gaps,
             slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),
             packets: slice.map_or(0, |slice| slice.packets),
         };

@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use crosstap_slice::{Batch, Slice};
 
@@ -24,14 +26,14 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
     buffer.handle_connected(0);
     buffer.handle_message(
         0,
-        ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 },
+        ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
     );
     let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 0, refused: Spans::default() };
     buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
 
     let mut sent_us = Vec::new();
     for analysed_us in (0..STEPS).step_by(7).map(|step| step * SECOND) {
-        buffer.handle_message(0, ToTap::Credit(Credit { analysed_us, share_bytes: 1 << 30 }));
+        buffer.handle_message(0, credit(analysed_us, 0));
         while let Some(message) = buffer.poll_transmit(0, SteadyTime::ZERO) {
             if let ToNode::Data(data) = message {
                 sent_us.push(data.step_start_us);
@@ -53,7 +55,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
         for max_lag_us in max_lags_s.iter().map(|max_lag_s| max_lag_s * SECOND) {
             buffer.handle_message(
                 0,
-                ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us },
+                ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us },
             );
         }
         buffer.room_bytes() / (6_250_000 * 12)
@@ -73,11 +75,11 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
     buffer.handle_connected(0);
     buffer.handle_message(
         0,
-        ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 },
+        ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
     );
     let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 0, refused: Spans::default() };
     buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
-    buffer.handle_message(0, ToTap::Credit(Credit { analysed_us: 9 * SECOND, share_bytes: 1 << 30 }));
+    buffer.handle_message(0, credit(9 * SECOND, 0));
     for (step, now_ms) in (0..).zip([0, 100, 350, 600, 2000]) {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
         buffer.push(
@@ -105,7 +107,7 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
         buffer.handle_connected(0);
         buffer.handle_message(
             0,
-            ToTap::Welcome { took_over: false, ended: false, nodes: Vec::new(), max_lag_us: 0 },
+            ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
         );
         let ack = |shard| ShardAck {
             shard: ShardId(shard),
@@ -114,7 +116,7 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
             refused: Spans::default(),
         };
         buffer.handle_message(0, ToTap::ShardAcks((0..32).map(ack).collect()));
-        buffer.handle_message(0, ToTap::Credit(Credit { analysed_us: 0, share_bytes: 1 << 30 }));
+        buffer.handle_message(0, credit(0, 0));
         let parts = |message| if let ToNode::Data(data) = message { Some(data.parts.len()) } else { None };
         std::iter::from_fn(|| buffer.poll_transmit(0, SteadyTime::ZERO)).filter_map(parts).collect::<Vec<_>>()
     };
@@ -129,13 +131,17 @@ fn tap(live: bool) -> TapBuffer {
 }
 
 fn welcome(took_over: bool) -> ToTap {
-    ToTap::Welcome { took_over, ended: false, nodes: Vec::new(), max_lag_us: 0 }
+    ToTap::Welcome { took_over, until_us: None, nodes: Vec::new(), max_lag_us: 0 }
+}
+
+fn credit(analysed_us: u64, received_messages: u64) -> ToTap {
+    ToTap::Credit(Credit { analysed_us, share_bytes: 1 << 30, received_messages })
 }
 
 fn connect(buffer: &mut TapBuffer, node: usize) {
     buffer.handle_connected(node);
     buffer.handle_message(node, welcome(false));
-    buffer.handle_message(node, ToTap::Credit(Credit { analysed_us: u64::MAX / 2, share_bytes: 1 << 30 }));
+    buffer.handle_message(node, credit(u64::MAX / 2, 0));
 }
 
 /// One packet in the step that begins at `second`.
@@ -235,4 +241,78 @@ fn a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_p
     assert_eq!(doubtful(false, 1), [false; 4]);
     assert_eq!(doubtful(true, 1), [true, true, false, false]);
     assert_eq!(doubtful(false, 2), [true, true, false, false], "the shard was abandoned");
+}
+
+#[test]
+fn a_shard_that_has_gone_back_to_an_older_state_is_fed_again_with_a_gap() {
+    let buffer = &mut tap(true);
+    (0..9).for_each(|second| push(buffer, second));
+    connect(buffer, 0);
+    buffer.handle_message(0, ack(50, 8, Spans::default()));
+    buffer.handle_disconnected(0);
+    connect(buffer, 1);
+    buffer.handle_message(1, ack(7, 3, Spans::default()));
+    let messages = sent(buffer, 1);
+    let parts: Vec<_> = data_parts(&messages).iter().map(|part| (part.packets, part.gaps.clone())).collect();
+    assert_eq!(parts, [(0, Spans::before(8 * SECOND).clipped(3 * SECOND..u64::MAX)), (1, Spans::default())]);
+
+    // The other node was only out of date.
+    connect(buffer, 0);
+    buffer.handle_message(0, ack(50, 8, Spans::default()));
+    buffer.handle_message(1, ack(7, 3, Spans::default()));
+    push(buffer, 9);
+    assert_eq!([0, 1].map(|node| data_parts(&sent(buffer, node)).len()), [2, 0]);
+}
+
+/// The most by which the watermark trails in 60 s, in seconds. Each second the tap makes a large step. Every so many
+/// seconds the link delivers one, the node analyses one, and the link breaks.
+fn worst_lag_s(delivers_every: u64, analyses_every: u64, breaks_every: u64) -> u64 {
+    let buffer = &mut tap(true);
+    let (mut on_link, mut received_messages) = (VecDeque::new(), 0);
+    let (mut received_s, mut analysed_s, mut worst_us) = (1, 1, 0);
+    push(buffer, 0);
+    for second in 1..60 {
+        if second == 1 || second % breaks_every == 0 {
+            connect(buffer, 0);
+            sent(buffer, 0);
+            buffer.handle_message(0, ack(1, analysed_s, Spans::default()));
+            (on_link, received_messages) = (VecDeque::new(), 0);
+        }
+        buffer.handle_message(0, credit(analysed_s * SECOND, received_messages));
+        let slices = vec![Slice { shard: 0, packets: 1, bytes: vec![0; 300 << 10].into() }];
+        let (from_us, to_us) = (second * SECOND, (second + 1) * SECOND);
+        let now = SteadyTime::from_micros(to_us);
+        buffer.push(Batch { from_us, to_us, lossy: false, slices }, now);
+        let mut watermark_us = 0;
+        while let Some(message) = buffer.poll_transmit(0, now) {
+            match message {
+                ToNode::Data(data) => on_link.push_back(data.step_start_us / SECOND),
+                ToNode::Heartbeat(beat) => watermark_us = beat.watermark_us,
+                ToNode::Hello(_) => {}
+            }
+        }
+        worst_us = worst_us.max(to_us - watermark_us);
+        while (delivers_every == 1 || second % delivers_every == 0)
+            && let Some(step_s) = on_link.pop_front()
+        {
+            (received_s, received_messages) = (received_s.max(step_s + 1), received_messages + 1);
+            if delivers_every > 1 {
+                break;
+            }
+        }
+        analysed_s = received_s.min(analysed_s + u64::from(second % analyses_every == 0));
+    }
+    worst_us / SECOND
+}
+
+#[test]
+fn a_narrow_link_shows_as_lag_though_it_uses_up_the_credit_or_keeps_breaking() {
+    let lags_s = [worst_lag_s(2, 1, 99), worst_lag_s(2, 1, 6)];
+    assert!(lags_s.iter().all(|&lag_s| lag_s > 20), "{lags_s:?}");
+}
+
+#[test]
+fn a_slow_or_stalled_cluster_does_not_show_as_lag() {
+    let lags_s = [worst_lag_s(1, 2, 99), worst_lag_s(1, 99, 99), worst_lag_s(1, 99, 6)];
+    assert!(lags_s.iter().all(|&lag_s| lag_s <= 4), "{lags_s:?}");
 }
