@@ -32,6 +32,12 @@ impl Reader {
         self.body.len()
     }
 
+    /// Reads and forgets all that comes, until the peer closes the link.
+    pub async fn discard(mut self) -> io::Result<()> {
+        self.body = Vec::new();
+        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+    }
+
     /// The next frame, or `None` if the peer closed the link between frames.
     ///
     /// A frame longer than `max_bytes` is an error, raised before anything is allocated for it.

@@ -13,6 +13,7 @@ mod listener;
 mod marker;
 mod metrics;
 mod pack;
+mod quota;
 mod replica;
 mod reports;
 mod settings;
@@ -20,6 +21,7 @@ mod setup;
 mod sink;
 mod store;
 mod stripes;
+mod tap_link;
 mod upkeep;
 #[cfg(test)]
 mod wire_version;

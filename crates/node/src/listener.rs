@@ -6,27 +6,22 @@ use std::sync::Arc;
 use std::sync::Mutex;
 use std::time::Duration;
 
-use crosstap_cluster::node::{Input, LinkId};
+use crosstap_cluster::node::LinkId;
 use crosstap_config::Config;
 use crosstap_consensus::Consensus;
-use crosstap_net::{Identity, Link, Service, Tls};
-use crosstap_protocol::messages;
-use crosstap_protocol::messages::{MAX_FEED_FRAME_BYTES, ToNode};
+use crosstap_net::{Identity, Service, Tls};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
-use tokio::time::timeout;
 
 use crate::disk::Disk;
-use crate::handle::{Event, Handle};
+use crate::handle::Handle;
+use crate::quota::{Limits, Quota};
 use crate::replica::Replica;
 use crate::sink::NodeSink;
 use crate::stripes::Joiner;
-use crate::{admin, copies, reports};
+use crate::{admin, copies, reports, tap_link};
 
-/// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
-const TAP_BACKLOG: usize = 1024;
-
-const SENDING_INTERVAL: Duration = Duration::from_micros(2 * crosstap_timing::HEARTBEAT_US);
+/// How many TLS handshakes may be under way, with one host and with all. Each ends within 5 s.
+const HANDSHAKES: Limits = Limits { each: 1024, all: 16_384 };
 
 const MAX_HOSTS_NAMED: usize = 4096;
 
@@ -56,7 +51,13 @@ pub async fn accept(listener: TcpListener, services: Services) {
 async fn serve(socket: TcpStream, id: LinkId, services: Services) {
     let Services { config, tls, node, consensus, disk, sink, joiner } = services;
     let address = socket.peer_addr();
-    let (identity, service, link) = match tls.accept(socket).await {
+    static UNDER_WAY: Quota<IpAddr> = Quota::new(HANDSHAKES);
+    let Some(handshake) = address.as_ref().ok().and_then(|address| UNDER_WAY.take(address.ip())) else {
+        return tracing::debug!("turned {address:?} away: too many handshakes are under way");
+    };
+    let accepted = tls.accept(socket).await;
+    drop(handshake);
+    let (identity, service, link) = match accepted {
         Ok(accepted) => accepted,
         Err(error) if error.kind() == std::io::ErrorKind::Unsupported => {
             return address.into_iter().for_each(|address| warn_of_other_release(address.ip(), &error));
@@ -64,7 +65,7 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         Err(error) => return tracing::debug!("turned {address:?} away: {error}"),
     };
     let served = match (&identity, service) {
-        (Identity::Tap(name), Service::Feed) => serve_tap(name, id, link, &node).await,
+        (Identity::Tap(name), Service::Feed) => tap_link::serve(name, id, link, &node).await,
         (Identity::Node(name), Service::Raft) => {
             consensus.serve(name.clone(), link).await;
             Ok(())
@@ -94,44 +95,4 @@ fn warn_of_other_release(host: IpAddr, error: &std::io::Error) {
     if named.len() < MAX_HOSTS_NAMED && named.insert(host) {
         tracing::warn!("turned {host} away: {error}");
     }
-}
-
-async fn serve_tap(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow::Result<()> {
-    let (mut reader, mut writer) = link.split();
-    let (outbound, mut messages) = mpsc::channel(TAP_BACKLOG);
-    node.send(Event::TapOpened { link: id, name: name.into(), outbound });
-    let read = async {
-        let mut silent = Duration::ZERO;
-        loop {
-            let before_bytes = reader.partial_bytes();
-            let received = timeout(SENDING_INTERVAL, reader.recv(MAX_FEED_FRAME_BYTES)).await;
-            if received.is_err() && reader.partial_bytes() == before_bytes {
-                silent += SENDING_INTERVAL;
-            } else if silent > Duration::ZERO {
-                tracing::debug!(tap = name, ms = std::mem::take(&mut silent).as_millis(), "silence");
-            }
-            match received {
-                Ok(frame) => {
-                    let Some(frame) = frame? else { return anyhow::Ok(()) };
-                    node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
-                }
-                Err(_) if reader.partial_bytes() > before_bytes => node.input(Input::TapSending { link: id }),
-                Err(_) => {}
-            }
-        }
-    };
-    let write = async {
-        let mut waiting = Vec::new();
-        while messages.recv_many(&mut waiting, TAP_BACKLOG).await > 0 {
-            let frames: Vec<_> = waiting.drain(..).map(|message| [messages::encode(&message)]).collect();
-            writer.send_all(&frames).await?;
-        }
-        anyhow::Ok(())
-    };
-    let result = tokio::select! {
-        result = read => result,
-        result = write => result,
-    };
-    node.input(Input::TapClosed { link: id });
-    result
 }

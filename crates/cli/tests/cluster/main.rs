@@ -15,6 +15,7 @@ mod live;
 mod missing_taps;
 mod monitoring;
 mod privacy;
+mod retired_key;
 mod settings;
 mod silences;
 mod sink;

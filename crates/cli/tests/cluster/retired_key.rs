@@ -1,0 +1,99 @@
+//! What the key of a retired tap can still do to a node.
+
+use std::time::Duration;
+
+use crosstap_agent::wall_us;
+use crosstap_config::Identity;
+use crosstap_net::{Client, Reader, Service, Target, Tls, Writer};
+use crosstap_protocol::clock::{ClockId, ClockSample};
+use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::messages::{self, Data, Heartbeat, Hello, Part, ToNode, ToTap};
+use tokio::time::timeout;
+
+use crate::harness::*;
+
+fn rig() -> Rig {
+    let rig = Rig::start(1, &["good", "retired"], Duration::from_secs(2));
+    succeed(&mut rig.command("admin retire-tap retired"));
+    rig
+}
+
+async fn connect(rig: &Rig, tap: &str) -> (Reader, Writer) {
+    let config = &rig.cluster.config;
+    let tls = Tls::new(&config.credentials(&Identity::Tap(tap.into())).unwrap()).unwrap();
+    let target = Target::new(&config.nodes[0].name, &config.nodes[0].address);
+    Client::new(tls, Service::Feed).connect(&target).await.unwrap().split()
+}
+
+/// `None` once the link has ended.
+async fn next(reader: &mut Reader) -> Option<ToTap> {
+    let frame = timeout(LIMIT, reader.recv(1 << 20)).await.unwrap().ok()??;
+    Some(messages::decode(&frame).unwrap())
+}
+
+async fn ends(mut reader: Reader) {
+    timeout(LIMIT, async { while next(&mut reader).await.is_some() {} }).await.expect("the link stays open");
+}
+
+fn hello(rig: &Rig) -> ToNode {
+    let config = &rig.cluster.config;
+    ToNode::Hello(Hello {
+        feed: 1,
+        live: true,
+        shards: config.shards,
+        step_us: config.batch.as_micros() as u64,
+    })
+}
+
+fn clock_of(host: u64) -> ToNode {
+    let clock =
+        ClockSample { id: ClockId { host, process: host }, wall_us: wall_us(), jump_us: 0, steady_for_us: 0 };
+    ToNode::Heartbeat(Heartbeat { clock: Some(clock), ..Heartbeat::default() })
+}
+
+#[test]
+fn it_has_no_say_in_the_time() {
+    let rig = rig();
+    block_on(async {
+        let mut links = Vec::new();
+        for (tap, says_hello) in [("retired", false), ("retired", true), ("good", true)] {
+            let (reader, mut writer) = connect(&rig, tap).await;
+            if says_hello {
+                writer.send(&hello(&rig).encode()).await.unwrap();
+            }
+            links.push((reader, writer));
+        }
+        let mut heard = 0;
+        while heard < 4 {
+            for (host, (_, writer)) in (0..).zip(&mut links) {
+                _ = writer.send(&clock_of(host).encode()).await;
+            }
+            if let ToTap::Clocks(clocks) = next(&mut links[2].0).await.unwrap() {
+                assert!(clocks.taps.iter().all(|tap| tap.id.host == 2), "{clocks:?}");
+                heard += clocks.taps.len();
+            }
+        }
+    });
+}
+
+#[test]
+fn it_gets_a_small_frame_and_a_deadline() {
+    let rig = rig();
+    block_on(async {
+        let (silent, _writer) = connect(&rig, "retired").await;
+        let (rejected, mut greeter) = connect(&rig, "retired").await;
+        greeter.send(&hello(&rig).encode()).await.unwrap();
+        let (large, mut writer) = connect(&rig, "retired").await;
+        let (gaps, slice) = Default::default();
+        let parts = vec![Part { shard: ShardId(0), covers_us: 1, gaps, slice, packets: 0 }; 10_000];
+        _ = writer.send(&ToNode::Data(Data { step_start_us: 0, settled_us: 0, parts }).encode()).await;
+        for reader in [large, silent, rejected] {
+            ends(reader).await;
+        }
+    });
+    let began = std::time::Instant::now();
+    while !rig.cluster.nodes[0].output().contains("exceeds the limit of 4096") {
+        assert!(began.elapsed() < LIMIT, "the large frame was read");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}

@@ -1,0 +1,137 @@
+//! One link from a tap agent.
+//!
+//! A key that has leaked still makes links after its tap is retired. So until the node has welcomed the feed, a link
+//! gets small frames at a slow pace, and not for long.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use crosstap_cluster::node::{Input, LinkId};
+use crosstap_net::{Link, Reader, Writer};
+use crosstap_protocol::messages::{self, MAX_FEED_FRAME_BYTES, ToNode, ToTap};
+use tokio::sync::{mpsc, watch};
+use tokio::time::{sleep, timeout};
+
+use crate::handle::{Event, Handle};
+use crate::quota::{Limits, Quota};
+
+/// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
+const TAP_BACKLOG: usize = 1024;
+
+const SENDING_INTERVAL: Duration = Duration::from_micros(2 * crosstap_timing::HEARTBEAT_US);
+
+/// Room for a hello or a heartbeat.
+const STRANGER_FRAME_BYTES: usize = 4 << 10;
+/// After its first few frames, such a link is read no faster than one frame in this time.
+const STRANGER_PACE: Duration = Duration::from_millis(10);
+const UNPACED_FRAMES: u64 = 8;
+/// How long a link lasts without a welcome, or after a rejection. An agent that waits for a leader connects again.
+const STRANGER_TIMEOUT: Duration = Duration::from_micros(2 * crosstap_timing::LINK_TIMEOUT_US);
+/// How many links may wait for a welcome, with one tap's key and with all.
+const STRANGERS: Limits = Limits { each: 16, all: 16_384 };
+
+#[derive(Clone, Copy, PartialEq)]
+enum Standing {
+    Unknown,
+    Welcome,
+    Rejected,
+}
+
+pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow::Result<()> {
+    static WAITING: Quota<String> = Quota::new(STRANGERS);
+    let Some(ticket) = WAITING.take(name.into()) else {
+        tracing::debug!(tap = name, "turned a link away: too many wait for a welcome");
+        return Ok(());
+    };
+    let (reader, writer) = link.split();
+    let (outbound, messages) = mpsc::channel(TAP_BACKLOG);
+    node.send(Event::TapOpened { link: id, name: name.into(), outbound });
+    let standing = watch::Sender::new(Standing::Unknown);
+    let expire = async {
+        let mut standing = standing.subscribe();
+        if timeout(STRANGER_TIMEOUT, standing.wait_for(|&now| now == Standing::Welcome)).await.is_ok() {
+            drop(ticket);
+            _ = standing.wait_for(|&now| now == Standing::Rejected).await;
+            // Closing at once could reset the link before the agent has read the reason.
+            sleep(STRANGER_TIMEOUT).await;
+        }
+    };
+    let result = tokio::select! {
+        result = read(name, id, reader, standing.subscribe(), node) => result,
+        result = write(writer, messages, &standing) => result,
+        () = expire => Ok(()),
+    };
+    node.input(Input::TapClosed { link: id });
+    result
+}
+
+async fn read(
+    name: &str,
+    id: LinkId,
+    mut reader: Reader,
+    mut standing: watch::Receiver<Standing>,
+    node: &Handle,
+) -> anyhow::Result<()> {
+    let mut frames = 0;
+    while *standing.borrow_and_update() == Standing::Unknown {
+        // Data follows the welcome at once, so the welcome has to be noticed first.
+        let frame = tokio::select! {
+            biased;
+            _ = standing.changed() => continue,
+            frame = reader.recv(STRANGER_FRAME_BYTES) => frame.context("before its welcome")?,
+        };
+        let Some(frame) = frame else { return Ok(()) };
+        node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
+        frames += 1;
+        if frames > UNPACED_FRAMES {
+            sleep(STRANGER_PACE).await;
+        }
+    }
+    tokio::select! {
+        biased;
+        true = async { standing.wait_for(|&now| now == Standing::Rejected).await.is_ok() } => {}
+        result = read_welcome(name, id, &mut reader, node) => return result,
+    }
+    Ok(reader.discard().await?)
+}
+
+async fn read_welcome(name: &str, id: LinkId, reader: &mut Reader, node: &Handle) -> anyhow::Result<()> {
+    let mut silent = Duration::ZERO;
+    loop {
+        let before_bytes = reader.partial_bytes();
+        let received = timeout(SENDING_INTERVAL, reader.recv(MAX_FEED_FRAME_BYTES)).await;
+        if received.is_err() && reader.partial_bytes() == before_bytes {
+            silent += SENDING_INTERVAL;
+        } else if silent > Duration::ZERO {
+            tracing::debug!(tap = name, ms = std::mem::take(&mut silent).as_millis(), "silence");
+        }
+        match received {
+            Ok(frame) => {
+                let Some(frame) = frame? else { return anyhow::Ok(()) };
+                node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
+            }
+            Err(_) if reader.partial_bytes() > before_bytes => node.input(Input::TapSending { link: id }),
+            Err(_) => {}
+        }
+    }
+}
+
+async fn write(
+    mut writer: Writer,
+    mut messages: mpsc::Receiver<ToTap>,
+    standing: &watch::Sender<Standing>,
+) -> anyhow::Result<()> {
+    let mut waiting = Vec::new();
+    while messages.recv_many(&mut waiting, TAP_BACKLOG).await > 0 {
+        for message in &waiting {
+            match message {
+                ToTap::Welcome { .. } => _ = standing.send_replace(Standing::Welcome),
+                ToTap::Rejected(_) => _ = standing.send_replace(Standing::Rejected),
+                _ => {}
+            }
+        }
+        let frames: Vec<_> = waiting.drain(..).map(|message| [messages::encode(&message)]).collect();
+        writer.send_all(&frames).await?;
+    }
+    Ok(())
+}
