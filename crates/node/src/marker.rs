@@ -1,7 +1,7 @@
 //! The marker by which nodes tell their sink's directory from an empty mount point or another cluster's sink.
 //!
-//! A marker is made only where the sink cannot have been lost: for a cluster that has never run, and in the
-//! sink of a release that made none.
+//! A marker is made only where the sink cannot have been lost: before a cluster is founded (`founding.rs`),
+//! and in the sink of a release that made none.
 
 use std::fs;
 use std::io::Write;
@@ -36,12 +36,6 @@ impl Marker {
     /// Whether this node has ever found the marker at the sink's present path.
     pub fn was_seen(&self) -> bool {
         fs::read_to_string(&self.memo).is_ok_and(|path| path == self.sink_path)
-    }
-
-    pub async fn create(&self) -> anyhow::Result<()> {
-        let address = self.unchecked.address().to_owned();
-        let sink = off_thread(move || Sink::open(&address)).await?;
-        Ok(sink.put(&self.name, Default::default()).await?)
     }
 
     /// Makes the marker if the directory is an earlier release's sink, and remembers a marker that is there.

@@ -82,14 +82,9 @@ impl NodeSink {
         self.note(outcome.map_err(anyhow::Error::from))
     }
 
-    /// Marks a new cluster's sink, and fails if running nodes see another sink than this one.
-    /// It must come before the node boots, so that a cluster in which any node has booted has its marker.
+    /// Leaves this node's mark, and fails if running nodes see another sink than this one.
     pub async fn join(&self, cluster: &ClusterState, peers: &mut Peers) -> anyhow::Result<()> {
         let Shared { sink, marker, .. } = &*self.0;
-        if sink.is_directory() && !marker.was_seen() && cluster.members.iter().all(|member| member.epoch == 0)
-        {
-            marker.create().await?;
-        }
         let written = timeout(ANSWER_TIMEOUT, self.write_mark()).await;
         match written.with_context(|| format!("the sink {} does not answer", sink.address())).flatten() {
             Ok(()) => _ = self.check(cluster, peers).await?,

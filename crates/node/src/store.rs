@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
 
 use anyhow::Context;
 use crosstap_cluster::node::{Input, PackId};
@@ -15,6 +16,8 @@ use rustix::io::Errno;
 
 use crate::direct_io;
 use crate::pack::{Entry, HEADER_BYTES, Header, Pack};
+
+const SCRUB_RETRY: Duration = Duration::from_secs(2);
 
 pub struct Store {
     dir: PathBuf,
@@ -114,32 +117,36 @@ impl Store {
                 ))
             })
             .collect();
-        places.into_iter().find_map(|(key, place)| self.read_place(key, place))
+        places.into_iter().find_map(|(key, place)| self.read_place(key, place).ok()?)
     }
 
-    /// Reads back the chosen objects.
+    /// Reads back the chosen objects. It returns only once each has proved intact or damaged.
     pub fn scrub(&self, is_chosen: impl Fn((PackId, ObjectId)) -> bool) {
         let mut keys: Vec<_> = self.places().keys().copied().collect();
         keys.sort_by_key(|&(_, pack)| pack);
         for key @ (commit, pack) in keys {
             let mut places = self.places().get(&key).cloned().unwrap_or_default();
             places.retain(|place| is_chosen((pack, ObjectId { commit, content: place.content })));
-            places.into_iter().for_each(|place| drop(self.read_place(key, place)));
+            for place in places {
+                while self.read_place(key, place).is_err() {
+                    std::thread::sleep(SCRUB_RETRY);
+                }
+            }
         }
     }
 
-    fn read_place(&self, (commit, pack): (CommitId, PackId), place: Place) -> Option<Object> {
+    fn read_place(&self, (commit, pack): (CommitId, PackId), place: Place) -> io::Result<Option<Object>> {
         let (path, object_id) = (self.path(pack), ObjectId { commit, content: place.content });
         let read = direct_io::read(&path, place.offset, place.len as usize);
         let warn = |error: &_| tracing::warn!("cannot read {}: {error}", path.display());
-        let read = unless_damaged(read).inspect_err(warn).ok()?;
+        let read = unless_damaged(read).inspect_err(warn)?;
         let object = read.map(|bytes| Object::new(object_id, bytes)).filter(|b| b.checksum == place.checksum);
         // An object that is already forgotten was deleted meanwhile, which is no damage.
         if object.is_none() && self.forget(pack, object_id) {
             tracing::warn!("an object in {} cannot be read back; it will be fetched afresh", path.display());
             (self.notify)(Input::Damaged { pack, object_id });
         }
-        object
+        Ok(object)
     }
 
     pub fn delete(&self, packs: &[PackId]) {
@@ -272,7 +279,7 @@ mod tests {
     }
 
     #[test]
-    fn an_object_that_cannot_be_opened_for_now_is_kept() {
+    fn an_object_that_cannot_be_opened_for_now_is_kept_but_not_vouched_for() {
         let dir = tempfile::tempdir().unwrap();
         let store = Store::open(dir.path(), 0, drop).unwrap();
         store.write(Pack::of(&[object(1)])).unwrap();
@@ -282,7 +289,14 @@ mod tests {
         assert!(store.read(object(1).key()).is_none());
         assert!(Store::open(dir.path(), 0, drop).is_err());
 
-        fs::rename(&aside, &path).unwrap();
+        std::thread::scope(|threads| {
+            threads.spawn(|| {
+                std::thread::sleep(Duration::from_millis(200));
+                fs::rename(&aside, &path).unwrap();
+            });
+            store.scrub(|_| true);
+            assert!(!aside.exists(), "it passed for read back");
+        });
         assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
     }
 }

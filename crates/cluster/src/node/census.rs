@@ -96,12 +96,16 @@ impl<'a> Census<'a> {
     }
 
     /// Why some node could not be restarted now, also on an empty disk, without losing data or the quorum.
-    pub fn restart_obstacle(&self) -> Option<String> {
+    /// `raft_voters` may trail those that are declared.
+    pub fn restart_obstacle(&self, raft_voters: &[NodeId]) -> Option<String> {
         let voters = || self.cluster.nodes().filter(|(_, member)| member.spec.voter);
         // A node that is down matters only for its vote and its copies.
         let mut needed = self.cluster.nodes().filter(|(_, member)| member.spec.voter || member.up);
         if let Some((_, member)) = needed.find(|&(node, _)| !self.has_joined(node)) {
             return Some(format!("node {} is down, or has not joined yet", member.spec.name));
+        }
+        if voters().count() != raft_voters.len() || voters().any(|(node, _)| !raft_voters.contains(&node)) {
+            return Some("a change of voters is under way".into());
         }
         let short = self.short_of_copies();
         if short > 0 {
@@ -212,6 +216,11 @@ mod tests {
             Census::new(&self.cluster, |node| self.reports[node.index()].as_ref())
         }
 
+        fn restart_obstacle(&self) -> Option<String> {
+            let voters = self.cluster.nodes().filter(|(_, member)| member.spec.voter);
+            self.census().restart_obstacle(&Vec::from_iter(voters.map(|(node, _)| node)))
+        }
+
         fn report(&mut self, node: usize) -> &mut Report {
             self.reports[node].as_mut().unwrap()
         }
@@ -227,7 +236,7 @@ mod tests {
 
     #[test]
     fn a_copy_counts_only_on_the_word_of_its_holders_present_process() {
-        assert_eq!(Case::new("abc").census().restart_obstacle(), None);
+        assert_eq!(Case::new("abc").restart_obstacle(), None);
         let doubts: [fn(&mut Case); 6] = [
             |case| case.inventory(0).lacking.push(DELTA),
             |case| case.inventory(0).is_checked = false,
@@ -240,7 +249,7 @@ mod tests {
             let mut case = Case::new("abc");
             doubt(&mut case);
             assert_eq!(case.census().short_of_copies(), 1);
-            assert!(case.census().restart_obstacle().is_some());
+            assert!(case.restart_obstacle().is_some());
         }
     }
 
@@ -248,19 +257,20 @@ mod tests {
     fn no_restart_is_allowed_that_would_lose_the_quorum_or_a_commit_under_way() {
         let mut case = Case::new("abcd");
         case.stop(3);
-        assert!(case.census().restart_obstacle().unwrap().contains("n3 is down"));
+        assert!(case.restart_obstacle().unwrap().contains("n3 is down"));
         Arc::make_mut(&mut case.cluster.members[3]).spec.voter = false;
-        assert_eq!(case.census().restart_obstacle(), None);
+        assert_eq!(case.restart_obstacle(), None);
 
         let next = CommitId { sequence: 2, ..COMMIT };
         case.inventory(0).doubtful.push(next);
-        assert_eq!(case.census().restart_obstacle(), None);
+        assert_eq!(case.restart_obstacle(), None);
         case.report(2).committing = Some(next);
-        assert!(case.census().restart_obstacle().unwrap().contains("a commit"));
+        assert!(case.restart_obstacle().unwrap().contains("a commit"));
 
         let mut case = Case::new("abc");
+        assert!(case.census().restart_obstacle(&[NodeId(0)]).unwrap().contains("change of voters"));
         Arc::make_mut(&mut case.cluster.members[2]).spec.voter = false;
-        assert!(case.census().restart_obstacle().unwrap().contains("fewer than three voters"));
+        assert!(case.restart_obstacle().unwrap().contains("fewer than three voters"));
     }
 
     #[test]

@@ -119,9 +119,9 @@ impl Node {
         let restart_obstacle = match self.leader {
             None => Some("there is no leader".into()),
             Some(leader) if leader != self.cx.me => Some("the leader has not answered".into()),
-            Some(_) => {
-                census.restart_obstacle().or_else(|| (!ready).then(|| "the cluster is not ready".into()))
-            }
+            Some(_) => census
+                .restart_obstacle(&self.controller.voters)
+                .or_else(|| (!ready).then(|| "the cluster is not ready".into())),
         };
         Status {
             node: cluster.member(self.cx.me).spec.name.clone(),
