@@ -1,5 +1,7 @@
 //! How a node divides its memory. `journal/memory-through-a-failover.md` has the measurements.
 
+use std::collections::BTreeMap;
+
 use crosstap_timing::DEFAULT_IDLE_TIMEOUT_US;
 
 use crate::settings::Tuning;
@@ -73,6 +75,27 @@ fn tap_bytes(taps: usize, owned_shards: usize) -> u64 {
     (taps as u64).saturating_sub(RESERVED_TAPS) * (LINK_BYTES + owned_shards as u64 * ACK_STATE_BYTES)
 }
 
+/// How many bytes of slices the latest steps have brought. A node takes in a whole step whatever its size, since it
+/// cannot go on without.
+#[derive(Default)]
+pub(crate) struct StepSizes(BTreeMap<u64, u64>);
+
+impl StepSizes {
+    /// Enough to span the steps that are still arriving, and a lull.
+    const KEPT: usize = 16;
+
+    pub fn add(&mut self, step_start_us: u64, bytes: u64) {
+        *self.0.entry(step_start_us).or_default() += bytes;
+        if self.0.len() > StepSizes::KEPT {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn largest_bytes(&self) -> u64 {
+        self.0.values().copied().max().unwrap_or(0)
+    }
+}
+
 impl Tuning {
     /// For slices that wait to be analysed. Past a second or two of traffic they wait as well at the tap.
     pub fn queue_bytes(&self) -> u64 {
@@ -85,10 +108,10 @@ impl Tuning {
         (self.usable_bytes / 20).clamp(self.usable_bytes.min(LEAST_USABLE_BYTES) / 16, 512 << 20)
     }
 
-    /// The memory for connection tables: what slices and commits leave. Three things can outgrow their
-    /// reserves as the cluster runs, and take the excess from here: many taps, long chains of deltas, and a
+    /// The memory for connection tables: what slices and commits leave. Four things can outgrow their
+    /// reserves as the cluster runs, and take the excess from here: a step of `step_bytes`, many taps, long chains of deltas, and a
     /// shard that is larger than two commits, since it is loaded whole.
-    pub(crate) fn table_bytes(&self, cluster: &ClusterState, owned_shards: usize) -> u64 {
+    pub(crate) fn table_bytes(&self, cluster: &ClusterState, owned_shards: usize, step_bytes: u64) -> u64 {
         let rest_bytes = self.usable_bytes - self.queue_bytes() - 6 * self.commit_bytes();
         // Longer steps make fewer deltas, and leave their reserve to the tables. The least budgets need it all the same.
         let shards = u64::from(cluster.layout.shards);
@@ -97,8 +120,11 @@ impl Tuning {
         let spared_bytes = (spared_deltas * shards * OBJECT_REF_BYTES)
             .min(self.usable_bytes.saturating_sub(LEAST_USABLE_BYTES) / 8);
         let rest_bytes = rest_bytes + spared_bytes;
+        // A step waits before its commit is made, so it can use most of the memory for commits.
+        let step_room_bytes = self.queue_bytes() + 4 * self.commit_bytes();
         let deltas: u64 = cluster.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
         let grown_bytes = tap_bytes(cluster.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
+            + step_bytes.saturating_sub(step_room_bytes)
             + (deltas * OBJECT_REF_BYTES)
                 .saturating_sub(RESERVED_DELTAS * shards * OBJECT_REF_BYTES - spared_bytes)
             + cluster
@@ -110,6 +136,21 @@ impl Tuning {
         // Rounded to 32nds, so that the shards' budgets seldom change.
         let part_bytes = (rest_bytes / 32).max(1);
         rest_bytes - (grown_bytes / part_bytes).min(28) * part_bytes
+    }
+}
+
+#[cfg(test)]
+impl Tuning {
+    pub(crate) fn with_usable_bytes(usable_bytes: u64) -> Tuning {
+        Tuning {
+            max_lag_us: 0,
+            commit_interval_us: 0,
+            failure_timeout_us: 0,
+            workers: 1,
+            memory_bytes: 0,
+            usable_bytes,
+            outbox_bytes: 0,
+        }
     }
 }
 
@@ -137,21 +178,9 @@ mod tests {
         assert!(usable_bytes(181 * MIB, 1024, 140, 1).is_ok());
     }
 
-    fn tuning(usable_bytes: u64) -> Tuning {
-        Tuning {
-            max_lag_us: 0,
-            commit_interval_us: 0,
-            failure_timeout_us: 0,
-            workers: 1,
-            memory_bytes: 0,
-            usable_bytes,
-            outbox_bytes: 0,
-        }
-    }
-
     #[test]
     fn tables_make_room_for_a_large_shard_and_for_long_chains() {
-        let tuning = tuning(512 * MIB);
+        let tuning = Tuning::with_usable_bytes(512 * MIB);
         let table_mib = |deltas: usize, len: u64| {
             let id = ObjectId {
                 commit: CommitId { node: NodeId(0), epoch: 0, sequence: 0 },
@@ -161,18 +190,20 @@ mod tests {
             let mut cluster = ClusterState::sample(&[0, 0]);
             std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =
                 vec![Delta { object, position_us: 0, open_connections: 0 }; deltas];
-            tuning.table_bytes(&cluster, 1) / MIB
+            tuning.table_bytes(&cluster, 1, 0) / MIB
         };
         assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [326, 295, 306]);
     }
 
     #[test]
     fn the_guides_smallest_budget_holds_its_tables_with_batches_of_two_seconds() {
-        let (tuning, mut cluster) =
-            (tuning(usable_bytes(256 * MIB, 1024, 14, 2).unwrap()), ClusterState::sample(&[0; 1024]));
+        let (tuning, mut cluster) = (
+            Tuning::with_usable_bytes(usable_bytes(256 * MIB, 1024, 14, 2).unwrap()),
+            ClusterState::sample(&[0; 1024]),
+        );
         let table_mib = [250_000, 2_000_000].map(|step_us| {
             cluster.layout.step_us = step_us;
-            tuning.table_bytes(&cluster, 512) / MIB
+            tuning.table_bytes(&cluster, 512, 0) / MIB
         });
         assert_eq!(table_mib, [108, 121]);
     }

@@ -8,6 +8,7 @@ use crosstap_packet::TapId;
 
 use super::fetch::Fetcher;
 use super::io::{Context, Output};
+use crate::budget::StepSizes;
 use crate::object::Object;
 use crate::settings::Tuning;
 use crate::worker::{AckState, Job, ShardCut, ShardState};
@@ -28,6 +29,7 @@ pub(super) struct Shards {
     /// The budget that the workers have been given for each shard.
     shard_bytes: Option<usize>,
     next_budget: SteadyTime,
+    step_sizes: StepSizes,
 }
 
 struct Owned {
@@ -75,6 +77,7 @@ impl Shards {
             moving: Vec::new(),
             shard_bytes: None,
             next_budget: SteadyTime::ZERO,
+            step_sizes: StepSizes::default(),
         }
     }
 
@@ -112,7 +115,8 @@ impl Shards {
     fn share_memory(&mut self, cx: &mut Context) {
         self.next_budget = cx.now + HEARTBEAT_US;
         let count = self.owned.len();
-        let shard_bytes = (self.tuning.table_bytes(&cx.cluster, count) / count.max(1) as u64) as usize;
+        let table_bytes = self.tuning.table_bytes(&cx.cluster, count, self.step_sizes.largest_bytes());
+        let shard_bytes = (table_bytes / count.max(1) as u64) as usize;
         if self.shard_bytes.replace(shard_bytes) != Some(shard_bytes) {
             for worker in 0..self.tuning.workers {
                 cx.emit(Output::ToWorker { worker, job: Job::Budget { shard_bytes } });
@@ -258,7 +262,8 @@ impl Shards {
 
     /// Passes each part to its shard's worker. Parts for other shards are dropped: the tap sends them again
     /// when their owner sends it an ack.
-    pub fn route(&self, cx: &mut Context, tap: TapId, incarnation: u32, data: Data) {
+    pub fn route(&mut self, cx: &mut Context, tap: TapId, incarnation: u32, data: Data) {
+        self.step_sizes.add(data.step_start_us, data.parts.iter().map(|part| part.slice.len() as u64).sum());
         let mut parts = vec![Vec::new(); self.tuning.workers];
         for part in data.parts {
             if let Some(Owned { state: State::Serving { worker, .. }, .. }) = self.owned.get(&part.shard) {
@@ -284,5 +289,43 @@ impl Shards {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_protocol::ids::NodeId;
+    use crosstap_protocol::messages::Part;
+
+    use super::*;
+    use crate::state::ClusterState;
+
+    const MIB: u64 = 1 << 20;
+
+    #[test]
+    fn tables_give_way_to_a_step_that_outgrows_the_memory_for_slices_and_get_it_back() {
+        let tuning = Tuning::with_usable_bytes(160 * MIB);
+        let (mut shards, mut cx) =
+            (Shards::new(tuning), Context::for_test(NodeId(0), ClusterState::sample(&[0])));
+        let slice = Bytes::from(vec![0; MIB as usize]);
+        let mut table_bytes_after = |steps: std::ops::Range<u64>, taps: TapId| {
+            for (step_start_us, tap) in steps.flat_map(|step| (0..taps).map(move |tap| (step, tap))) {
+                let part = Part {
+                    shard: ShardId(0),
+                    covers_us: 1,
+                    gaps: Default::default(),
+                    slice: slice.clone(),
+                    packets: 0,
+                };
+                shards.route(&mut cx, tap, 0, Data { step_start_us, settled_us: 0, parts: vec![part] });
+            }
+            cx.now += HEARTBEAT_US;
+            shards.sync(&mut cx);
+            shards.shard_bytes.unwrap() as u64
+        };
+        let roomy_bytes = table_bytes_after(0..1, 42);
+        let given_up_mib = (roomy_bytes - table_bytes_after(1..2, 92)) / MIB;
+        assert!((46..=50).contains(&given_up_mib), "{given_up_mib} MiB for the 50 beyond the reserve");
+        assert_eq!(table_bytes_after(2..30, 42), roomy_bytes);
     }
 }
