@@ -1,5 +1,7 @@
 # Coding stretches
 
+Folding was [removed after a review](review-of-speed-work.md). What this page says of it describes 2c2e303 and earlier commits.
+
 The lanes described here were later [packed by the bit](slice-layouts.md).
 
 ## Problem

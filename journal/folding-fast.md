@@ -1,5 +1,7 @@
 # Folding fast at the tap
 
+Folding was [removed after a review](review-of-speed-work.md). What this page says of it describes 2c2e303 and earlier commits.
+
 ## Problem
 The taps took 40% of all CPU, and the aim was to halve that. Folding makes it harder. It saves coding three packets in four, but every
 packet must be compared with its predecessor. And with batches of 2 s a full tap has 400,000 directions, which no cache holds.

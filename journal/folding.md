@@ -1,5 +1,7 @@
 # Folding
 
+Folding was [removed after a review](review-of-speed-work.md). What this page says of it describes 2c2e303 and earlier commits.
+
 ## Problem
 At ea96e91, 82 of `bench`'s 141 scaled ns were paid for each packet, at the tap, in the codec and in the inference, and a node
 received 13 B a packet. Most packets only carry on from the one before. A throwaway prototype sent such a *stretch* as one merged
@@ -25,7 +27,7 @@ The window is 250 ms whatever the batch. That costs 0.001 items a packet, since 
 | **folded** | 42, 42 | 55, 55 | 10.3, 10.3 | 4.2 | 1.6 |
 
 That is 1.63 times. It flatters folding somewhat, because the tap and the codec were rebuilt for few items.
-[The manual](../docs/accuracy.md#what-folding-costs) has each column's error both ways.
+`docs/accuracy.md` at 2c2e303 has each column's error both ways.
 
 In that profile the fast path takes 8 scaled ns and the general path about 6, against 14.8 and 7.1 at ea96e91, and 17.4 and 11.0 at 0209a84.
 One copy of the fast path for both sides, and passing a sweep's line where there are no holes, took `examples/cost.rs` from 18.3 to 15.9 ns.

@@ -95,6 +95,7 @@ first avoids that, but not the shards between two lines or the half-read files. 
 A batch that is no multiple of 250 ms also ends stretches, so its records could differ from `analyze`'s. To make them equal, a tap would have to hold a head back
 until its stretch ends in the next batch, after the watermark has passed it. So `init` refuses such a batch, and so does the node that would found the cluster. The file's
 parser does not, since an existing cluster's nodes, their replacements and its agents must all still start. They keep their batch, and nodes warn.
+That rule [went with folding](review-of-speed-work.md): any batch gives the same records again.
 
 ## The fixed cost of a commit
 

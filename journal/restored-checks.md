@@ -188,7 +188,7 @@ So CI holds a real cluster to the truth only with 250 ms. With 2 s it is held to
 ### What shares the product's folding
 The simulator's one tracker reads the taps' own slices, so its `Miscounted` takes each stretch's count on trust. `LateSummary` would notice too few packets, but not
 too many. The fault test counts the frames, and so does the generator's truth. Only the gate holds the inferred columns of folded traffic against whole traffic. It is run by hand,
-and [six of its cells fail](../docs/accuracy.md#what-folding-costs).
+and six of its cells fail.
 
 ## A tampering that was no lie
 

@@ -1,5 +1,7 @@
 # Layouts for lanes
 
+Folding was [removed after a review](review-of-speed-work.md). What this page says of it describes 2c2e303 and earlier commits.
+
 ## Problem
 Full load stops at what one machine can receive: 4.11 B a packet on the wire and 1.60 B of second copies, where about 4 in all would do.
 [Lanes of whole bytes](coding-stretches.md) spent three control bytes on each item, and six on each stretch.

@@ -1,5 +1,7 @@
 # SYNs and short connections at the tap
 
+Folding was [removed after a review](review-of-speed-work.md). What this page says of it describes 2c2e303 and earlier commits.
+
 ## Problem
 [Folding](folding-fast.md) left the tap no faster than ea96e91 on connections of ten packets, and 1.3 times as slow on lone SYNs. The aim was 1.5 times as
 fast. **That is missed:** both now take a little less time than at ea96e91. A lone SYN costs 101 ns where it cost 132, and 128 B where it took 200.
