@@ -260,3 +260,13 @@ fn a_syns_late_copy_just_after_another_packet_does_not_hide_the_mirror_from_the_
         assert_eq!(counts(&record(&sightings).s2c), (1, 0, Some(0)), "{next:?}");
     }
 }
+
+/// See journal/bugs/r5-late-mirror-midway.md.
+#[test]
+#[should_panic(expected = "the copies count as packets")]
+fn a_late_mirror_is_found_midway_though_a_hole_is_filled_before_its_first_copy() {
+    let flight = (0..10).filter(|&at| at != 1).map(|at| data(100.0 + 0.1 * f64::from(at), at));
+    let mut sightings = dressed(flight.chain([data(120.0, 1)]).collect(), Headers::Timestamps);
+    sightings.extend(sightings.iter().map(|sighting| sighting.later(30.0)).collect::<Vec<_>>());
+    assert_eq!(record(&sightings).c2s.packets, 10, "the copies count as packets");
+}
