@@ -26,7 +26,7 @@ pub use frame::{Block, SNAP_LEN};
 use mix::Mix;
 pub use profile::{Profile, ProfileError};
 pub use tap::{Draft, TapTraffic};
-pub use truth::{DirectionTruth, Sample, TapSightings, Truth, TruthPart, key_hash};
+pub use truth::{DirectionTruth, Sample, Silence, TapSightings, Truth, TruthPart, key_hash};
 
 const US: i64 = 1_000;
 const MS: i64 = 1_000 * US;

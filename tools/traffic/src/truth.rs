@@ -58,6 +58,14 @@ pub struct Truth {
     pub rtt_us: u32,
     pub c2s: DirectionTruth,
     pub s2c: DirectionTruth,
+    pub silences: Vec<Silence>,
+}
+
+/// A second or more in which no tap saw a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Silence {
+    pub length_us: u64,
+    pub sightings_before: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -153,6 +161,7 @@ struct TruthCounter<'a> {
     tried_before_start: bool,
     /// For each direction, the end of the highest segment seen.
     edges: [Option<u32>; 2],
+    silences: Vec<Silence>,
 }
 
 impl<'a> TruthCounter<'a> {
@@ -169,6 +178,7 @@ impl<'a> TruthCounter<'a> {
             starts_with_retry: None,
             tried_before_start: false,
             edges: [None; 2],
+            silences: Vec::new(),
         }
     }
 
@@ -196,6 +206,7 @@ impl<'a> TruthCounter<'a> {
             rtt_us: (connection.rtt_ns() / US) as u32,
             c2s,
             s2c,
+            silences: self.silences,
         })
     }
 }
@@ -203,6 +214,7 @@ impl<'a> TruthCounter<'a> {
 impl Observer for TruthCounter<'_> {
     #[inline]
     fn packet(&mut self, sent: &Sent) {
+        let opposite_sightings = self.ways[sent.sender ^ 1].sightings();
         let (leg, way) = (&self.route.legs[sent.sender], &mut self.ways[sent.sender]);
         let (flags, len) = (sent.header.flags, u64::from(sent.header.len));
         self.tried_before_start |= sent.at_ns < 0 && flags.any(Flags::SYN);
@@ -212,9 +224,13 @@ impl Observer for TruthCounter<'_> {
             let Some(stamp_ns) = stamp_ns.filter(|stamp_ns| (0..self.end_ns).contains(stamp_ns)) else {
                 continue;
             };
+            let (first_ns, last_ns) = self.seen_ns.unwrap_or((stamp_ns, stamp_ns));
+            if let length_us @ 1_000_000.. = stamp_ns / US - last_ns / US {
+                let sightings_before = way.sightings() + opposite_sightings;
+                self.silences.push(Silence { length_us: length_us as u64, sightings_before });
+            }
             let at = &mut way.at_taps[place];
             *at = TapSightings { tap, sightings: at.sightings + 1, bytes: at.bytes + len };
-            let (first_ns, last_ns) = self.seen_ns.unwrap_or((stamp_ns, stamp_ns));
             self.seen_ns = Some((first_ns.min(stamp_ns), last_ns.max(stamp_ns)));
             seen = true;
         }

@@ -59,7 +59,8 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
         } else if pieces.iter().any(|piece| !piece.roles_guessed && !piece.partial && swapped(truth, piece)) {
             report.fault(Fault::Roles, describe);
         } else if !adds_up(truth, &pieces) {
-            if accounted && pieces.iter().any(|piece| piece.partial) {
+            let is_cut_short = options.gaps && ends_at_a_silence(truth, &pieces, apart_us);
+            if accounted && (is_cut_short || pieces.iter().any(|piece| piece.partial)) {
                 report.excused += 1;
             } else {
                 report.fault(Fault::Counts, describe);
@@ -81,6 +82,16 @@ fn owner(truths: &[Truth], entry: &Entry) -> Option<usize> {
         (truth.first_seen_us == entry.first_seen_us, Some(truth.client_isn) == entry.client_isn)
     };
     candidates.max_by_key(|(_, truth)| likeness(truth)).map(|(index, _)| index)
+}
+
+/// Whether these are all the pieces before some silence. They are rightly whole if a gap hid the rest.
+fn ends_at_a_silence(truth: &Truth, pieces: &[&Entry], apart_us: u64) -> bool {
+    let sightings: u64 = pieces.iter().map(|piece| piece.totals().sightings).sum();
+    pieces[0].first_seen_us == truth.first_seen_us
+        && truth
+            .silences
+            .iter()
+            .any(|silence| silence.length_us >= apart_us && silence.sightings_before == sightings)
 }
 
 fn swapped(truth: &Truth, entry: &Entry) -> bool {

@@ -7,16 +7,38 @@ use crosstap_verify::{Fault, Options, Report, check_records, taps};
 
 fn analyse(profile: &str) -> Report {
     let traffic = Traffic::new(&profile.parse().unwrap());
+    check_records(&records_of(&traffic), &traffic, Options::default())
+}
+
+fn records_of(traffic: &Traffic) -> Vec<Record> {
     let rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
     let analysis =
-        Analysis::new(taps(&traffic), Settings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
+        Analysis::new(taps(traffic), Settings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
     let mut records = Vec::new();
     let keep = |record: &Record| {
         records.push(record.clone());
         Ok(())
     };
     analysis.for_each(keep).unwrap();
-    check_records(&records, &traffic, Options::default())
+    records
+}
+
+#[test]
+fn a_gap_may_hide_later_pieces_but_no_part_of_a_whole_one() {
+    let traffic = Traffic::new(&"carrier,taps=3,pps=2k,silent=5,silence=50s,duration=90s".parse().unwrap());
+    let (mut records, gaps) = (records_of(&traffic), Options { gaps: true, ..Options::default() });
+    let is_later = |record: &&Record| record.resumed_from_us.is_some() && record.client_isn.is_some();
+    let later = records.iter().find(is_later).unwrap().clone();
+    records.retain(|record| record.resumed_from_us.is_none());
+    let report = check_records(&records, &traffic, gaps);
+    assert!(report.passed() && report.excused > 0, "{report}");
+    assert!(!check_records(&records, &traffic, Options::default()).passed());
+
+    let is_first = |record: &&mut Record| {
+        (record.client, Some(record.first_seen_us)) == (later.client, later.resumed_from_us)
+    };
+    records.iter_mut().find(is_first).unwrap().c2s.sightings -= 1;
+    assert!(!check_records(&records, &traffic, gaps).passed());
 }
 
 #[test]
