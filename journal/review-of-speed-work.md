@@ -20,7 +20,7 @@ packet counts once, so they were checked on three points. Where one failed, the 
 ## Every packet once
 `crates/conntrack/tests/conntrack/tap.rs` damages generated frames: flipped bits, cut ends, wrong lengths, repeats and times that go back. They pass through
 a tap's own `Feed`, with and without coding in parts, then `check`, and trackers that fail over after their commits. Each sender's sightings and bytes in the
-records must equal what the plain parser finds, so the vector parser is held against it too. All 40 seeds pass. The test first failed for its own fault: its
+records must equal what the plain parser finds, so the vector parser is held against it too. CI runs 40 seeds, and 600 passed at c6471e4. The test first failed for its own fault: its
 reference forgot the parser's state between frames.
 
 ## Counts, unsafe code and old processors
@@ -46,6 +46,7 @@ R4 was mended after 7101 had been seen. A count is *spoiled* if 0209a84 had it r
 | seed 7103 | 418; 8,173 | | 62; 8,107 |
 | right, of the 226 small cases; 0209a84 has 203 | 219 | 219 | |
 
+c6471e4 passes the gate against cac9fb4 on the captures and seed 7101, and spoils nothing.
 No small case that was right at 0209a84 is wrong without folding. Switching folding off and deleting its code gave the same figure in every cell.
 
 | cells that fail | 2c2e303 | cac9fb4 |
@@ -62,7 +63,7 @@ What is left is no effect of speed, and giving more back would not cure it:
 
 - **A loss between taps is booked as one after the last tap,** or the reverse, once or twice in a case. The rules for dead links were rewritten after 0209a84. The single connections were not traced.
 - **One segment of 1,220 bytes** behind a mirror passes for a copy. That connection's retransmissions have the same headers as their originals, 28 ms later.
-- **Late mirrors** have about half of the spoiled counts. One whole direction is doubled: [R5](bugs/r5-late-mirror-midway.md), which is open.
+- **Late mirrors** have 148 of the 212 spoiled counts. One whole direction is doubled: [R5](bugs/r5-late-mirror-midway.md), which is open.
 - **The route change** is made by cutting a tap's file in two. Since 185b11c, more files that end while they are busy count as missing time. Those records are partial, not wrong.
 
 ## Not checked
