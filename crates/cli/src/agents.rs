@@ -1,6 +1,7 @@
 //! What the commands that run tap agents have in common.
 
 use std::ffi::OsString;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -139,7 +140,8 @@ pub fn watch(
         each_round(&fleet)?;
         if shows_progress && progress.is_due() {
             let (read, counted) = fleet.read_and_counted();
-            eprintln!("{read} frames read, {counted} acknowledged");
+            // A terminal that has closed must not end the process before its taps have spooled.
+            _ = writeln!(std::io::stderr(), "{read} frames read, {counted} acknowledged");
         }
         std::thread::sleep(ROUND);
     }
