@@ -26,6 +26,20 @@ samples and the budget's cap come from reading, and have no test of their own.
 **Cost.** A connection whose one direction avoids all taps for 2 GiB of the other is partial, though its packets and bytes are right. One test of resuming was
 such a connection, and now has its acknowledgements.
 
+## Where the two paths disagreed
+
+300,000 seeds of the tests that hold the fast path against the general one found these.
+
+- The general path took a trailing tap's copy, over 16 MiB behind, for an acknowledgement that had jumped, and moved the direction's back. Copies no longer confirm jumps.
+- It took a client's first acknowledgement for a firewall's shift if that was over 1 MiB from both ends of what the server had sent. One of data lately sent no longer is.
+
+- The fast path took any number for lately sent if a stream did not hold its own SYN, since its length then wrapped.
+- It did not time a direction whose timing tap had shown only a SYN and copies.
+
+Two tests in `fast_path.rs` keep these cases. Seed 165317 of `whatever_the_taps_miss_a_shift_invents_nothing_in_a_whole_record` fails, as it did
+before, and no other of the 300,000 does. Its taps, on both sides of a firewall, miss both SYN-ACKs and on one side the client's first acknowledgements.
+The shift is then only assumed, and `bytes` is 999 too high in a whole record whose gaps are null. That is left as an estimate's error.
+
 ## Sound as they were
 
 | Bound | Why |

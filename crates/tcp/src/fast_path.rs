@@ -188,6 +188,7 @@ impl HalfConnection {
             |rare: SeenFlags| self.seen & (SeenFlags::PLAIN_ACK | UNSETTLED | rare) == SeenFlags::PLAIN_ACK;
         is_ordinary(segment)
             && is_unremarkable(segment)
+            && self.ttl != 0
             && !self.is_first_to_follow_syn(segment)
             && (is_settled(SeenFlags::FIN | SeenFlags::DOUBTED_COPY)
                 || (is_settled(SeenFlags::empty()) && !self.passes_fin(segment) && !self.awaits_late_copy()))

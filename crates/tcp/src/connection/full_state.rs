@@ -92,8 +92,10 @@ impl FullState {
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
         let timed_silence_us = segment.short_time() - pair.sender.last_timed_us();
+        let copies_before = pair.sender.copies();
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
-        pair.sender.follow_jumps(segment, ack_jumps, pair.peer);
+        // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
+        pair.sender.follow_jumps(segment, ack_jumps && pair.sender.copies() == copies_before, pair.peer);
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
         // Times on the old tap's clock cannot be combined with times on the new one's.
         if observed.moved {

@@ -24,8 +24,7 @@ impl FullState {
     pub(super) fn is_stray(&self) -> bool {
         let [low, high] = &self.halves;
         let stands_still = |sender: &HalfConnection| {
-            let copies = sender.vantages.as_ref().map_or(0, |vantages| vantages.copies);
-            sender.sightings.saturating_sub(copies) <= 1
+            sender.sightings.saturating_sub(sender.copies()) <= 1
                 || (sender.sighted_bytes == 0 && sender.ack == sender.first_ack)
         };
         !(low.seen & high.seen).contains(SeenFlags::POSITION)

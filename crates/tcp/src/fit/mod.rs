@@ -305,6 +305,8 @@ impl HalfConnection {
         let (first, next) = (self.stream.start + self.has(SeenFlags::ANY_SYN).into(), self.stream.next);
         self.seen & (SeenFlags::POSITION | SeenFlags::RIVAL_ISNS) == SeenFlags::POSITION
             && next - ack <= (next - first).min(MAX_JUMP)
+// A SYN that was far from the stream has not moved it.
+&& next + 1 != first
     }
 }
 

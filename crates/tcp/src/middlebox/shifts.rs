@@ -108,6 +108,7 @@ fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, r
             && (server.stream.start.is_after(segment.ack()) && server.start_is_comparable()
                 || is_far_from(server.stream.next, CLOSE))
             && segment.ack() - server.stream.start > CLOSE
+            && !server.has_lately_sent(segment.ack())
     }
 }
 

@@ -3,7 +3,7 @@
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
 use crosstap_tcp::{Connection, Rules, Siblings};
-use rand::{Rng, rngs::StdRng, seq::IndexedRandom};
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::random::{self, seeds};
 use crate::script::*;
@@ -190,6 +190,29 @@ fn both_paths_agree_on_nonsense() {
     let compare = |(seed, mut rng)| [(); 2].map(|()| compare_paths(random::sightings(&mut rng), seed));
     let taken: usize = seeds().flat_map(compare).sum();
     assert!(taken > 1_000, "the fast path took only {taken}");
+}
+
+/// In the first seed a trailing tap's copy acknowledges a segment that waits to be confirmed as a jump. In the second,
+/// the server's stream does not hold its SYN.
+#[test]
+fn both_paths_agree_on_acknowledgements_far_behind_the_stream() {
+    for seed in [9_474, 40_742] {
+        let mut rng = StdRng::seed_from_u64(seed);
+        (0..2).for_each(|_| _ = compare_paths(random::sightings(&mut rng), seed));
+    }
+    // The client's first acknowledgement that a tap shows is megabytes from both ends of the stream.
+    let download =
+        (0..60).map(|index| server(50.0 + f64::from(index), "A", 5_000 + index * 60_000, 1_000, 60_000));
+    let first_ack = client(120.0, "A", 1_000, 5_000 + 30 * 60_000, 0);
+    compare_paths(handshake().into_iter().take(2).chain(download).chain([first_ack]).collect(), 0);
+}
+
+#[test]
+fn both_paths_agree_while_the_timing_tap_has_shown_only_a_syn_and_copies() {
+    const SEED: u64 = 145_914;
+    let rng = &mut StdRng::seed_from_u64(SEED);
+    let sent = conversation(rng);
+    compare_paths([Side::Low, Side::High].map(|side| capture(&sent, side, rng)).concat(), SEED);
 }
 
 /// The fast path serves up to three taps in series, and the general path more.
