@@ -77,10 +77,13 @@ async fn data_health(State(source): State<Source>) -> impl IntoResponse {
     report_health(source.status().await, StatusCode::SERVICE_UNAVAILABLE)
 }
 
-fn report_health(status: Result<Status, String>, with_warnings: StatusCode) -> (StatusCode, String) {
-    match status.and_then(|status| Ok(check(&status).map(|()| status.warnings())?)) {
-        Ok(warnings) if warnings.is_empty() => (StatusCode::OK, "ready\n".into()),
-        Ok(warnings) => (with_warnings, format!("ready\nwarning: {}\n", warnings.join("\nwarning: "))),
+fn report_health(status: Result<Status, String>, with_harm: StatusCode) -> (StatusCode, String) {
+    match status.and_then(|status| Ok(check(&status).map(|()| status)?)) {
+        Ok(status) => {
+            let warnings: String =
+                status.warnings().iter().map(|text| format!("warning: {text}\n")).collect();
+            (if status.harms().is_empty() { StatusCode::OK } else { with_harm }, format!("ready\n{warnings}"))
+        }
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }
 }

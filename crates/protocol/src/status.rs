@@ -1,4 +1,4 @@
-//! The cluster as a node describes it. `status --json` prints [`Status`] as it stands.
+//! The cluster as a node describes it. `status --json` prints [`Status`] as it stands, and its warnings.
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,7 @@ pub struct Status {
     pub may_restart: bool,
     /// Why not.
     pub restart_obstacle: Option<String>,
+    pub outcomes: Outcomes,
 }
 
 /// The latest values of the settings that `admin set` changes.
@@ -65,30 +66,70 @@ impl Status {
         self.leader.as_ref() == Some(&self.node)
     }
 
-    /// What is losing or delaying data although the cluster may be ready.
-    pub fn warnings(&self) -> Vec<String> {
-        let taps = |is_chosen: fn(&TapStatus) -> bool| {
-            let running = self.taps.iter().filter(|tap| tap.state != TapState::Retired);
-            running.filter(|tap| is_chosen(tap)).count() as u64
-        };
-        let counts = [
+    /// What shows that data is being lost or delayed now, although the cluster may be ready.
+    pub fn harms(&self) -> Vec<String> {
+        let Outcomes { taps_losing_packets, is_evicting, commits_trail_us, outbox_wait_us } = self.outcomes;
+        let counts = nonzero([
             (self.stopped_shards.len() as u64, "shards stopped by a panic"),
             (self.time_ahead_us.unwrap_or(0) / SECOND, "seconds by which the cluster's time is ahead"),
             (self.overdue_records, "records overdue in the outbox"),
-            (taps(|tap| tap.state == TapState::Missing), "taps missing"),
-            (taps(|tap| tap.all_refused), "taps with all packets refused"),
-            (taps(TapStatus::has_full_spool), "taps with a full spool"),
-        ];
-        counts
-            .iter()
-            .filter(|(count, _)| *count > 0)
-            .map(|(count, what)| format!("{what}: {count}"))
+            (self.count_taps(|tap| tap.state == TapState::Missing), "taps missing"),
+            (taps_losing_packets as u64, "taps whose packets are refused or dropped"),
+            (commits_trail_us.unwrap_or(0) / SECOND, "seconds by which commits trail"),
+            (outbox_wait_us.unwrap_or(0) / SECOND, "seconds for which a file has waited for the sink"),
+            (self.unreadable_files.len() as u64, "unpublished files that cannot be read"),
+            (self.count_taps(|tap| tap.all_refused), "taps with all packets refused"),
+        ]);
+        is_evicting
+            .then(|| "connections are being evicted for want of memory".into())
+            .into_iter()
+            .chain(counts)
             .collect()
+    }
+
+    /// The [`harms`](Self::harms), and what may soon lead to some.
+    pub fn warnings(&self) -> Vec<String> {
+        let risks = nonzero([(self.count_taps(TapStatus::has_full_spool), "taps with a full spool")]);
+        [self.harms(), risks].concat()
+    }
+
+    /// What `status --json` prints.
+    pub fn with_warnings(&self) -> impl Serialize {
+        #[derive(Serialize)]
+        struct WithWarnings<'a> {
+            #[serde(flatten)]
+            status: &'a Status,
+            warnings: Vec<String>,
+        }
+        let copies = nonzero([
+            (self.unreadable_shards.len() as u64, "shards stopped for want of a readable copy"),
+            (self.pieces_short_of_copies as u64, "pieces short of copies"),
+        ]);
+        WithWarnings { status: self, warnings: [self.warnings(), copies].concat() }
+    }
+
+    fn count_taps(&self, is_chosen: fn(&TapStatus) -> bool) -> u64 {
+        self.taps.iter().filter(|tap| tap.state != TapState::Retired && is_chosen(tap)).count() as u64
     }
 
     pub fn leading_node(&self) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| self.leader.as_ref() == Some(&node.name))
     }
+}
+
+fn nonzero<const N: usize>(counts: [(u64, &str); N]) -> Vec<String> {
+    counts.iter().filter(|(count, _)| *count > 0).map(|(count, what)| format!("{what}: {count}")).collect()
+}
+
+/// What has become of the data in the last seconds, whatever the cause. The default is a sound cluster's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcomes {
+    pub taps_losing_packets: usize,
+    pub is_evicting: bool,
+    /// How far commits are behind, if that is too far.
+    pub commits_trail_us: Option<u64>,
+    /// How long the oldest file has been in the outbox, if that is too long.
+    pub outbox_wait_us: Option<u64>,
 }
 
 /// A shard that refuses all packets, because its analysis panicked.

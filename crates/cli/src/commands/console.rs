@@ -69,7 +69,7 @@ fn status_source(config: &Config) -> anyhow::Result<StatusSource> {
         let client = client.clone();
         Box::pin(async move {
             let status = client.status_now().await.map_err(|error| format!("{error:#}"))?;
-            serde_json::to_value(status).map_err(|error| error.to_string())
+            serde_json::to_value(status.with_warnings()).map_err(|error| error.to_string())
         })
     }))
 }

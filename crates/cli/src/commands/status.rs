@@ -28,7 +28,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let status = AdminClient::new(&args.config.load()?)?.fresh_status().await?;
     let mut out = io::stdout().lock();
     if args.json {
-        writeln!(out, "{}", serde_json::to_string(&status)?)?;
+        writeln!(out, "{}", serde_json::to_string(&status.with_warnings())?)?;
         return Ok(());
     }
     print_summary(&mut out, &status)?;
@@ -47,6 +47,9 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         "cluster    {state}; leader {leader}; {} shards; as node {} sees it",
         status.shards, status.node
     )?;
+    for harm in status.harms() {
+        writeln!(out, "WARNING    {harm}")?;
+    }
     writeln!(out, "settings   {}", describe_settings(status))?;
     if status.committed_us > 0 {
         let time = humantime::format_rfc3339_millis(output::system_time(status.committed_us));

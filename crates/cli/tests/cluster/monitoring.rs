@@ -154,3 +154,33 @@ fn a_new_clusters_sink_can_be_read_before_it_has_records() {
     let rig = Rig::start(1, &["edge"], Duration::from_secs(18));
     succeed(crosstap("records").arg(rig.sink()));
 }
+
+#[test]
+fn data_health_fails_while_files_wait_or_nothing_commits_and_passes_again() {
+    let mut rig = Rig::start(1, &["a", "b"], Duration::from_secs(18));
+    await_reply(&rig, 0, "/health/data", "200 OK");
+    await_reply(&rig, 0, "/metrics", "\ncrosstap_node_sink_up 1");
+    let (sink, moved) = (rig.sink(), rig.dir.path().join("moved"));
+    std::fs::rename(&sink, &moved).unwrap();
+    let mut capture = PCAP_HEADER.map(u32::to_le_bytes).concat();
+    (0..30).for_each(|second| {
+        capture.extend(pcap_syn(1_700_000_000_000_000 + second * 1_000_000, 1 + second as u8))
+    });
+    std::fs::write(rig.dir.path().join("old.pcap"), capture).unwrap();
+    let feed = |tap| Job::start(&mut rig.command(&format!("tap --name {tap} --read old.pcap")));
+
+    // A recording is waited for, for as long as it takes.
+    let first = feed("a");
+    assert!(await_reply(&rig, 0, "/health/data", "commits trail").contains("503 Service Unavailable"));
+    assert!(await_reply(&rig, 0, "/health", "commits trail").contains("200 OK"));
+    let second = feed("b");
+    assert!(await_reply(&rig, 0, "/health/data", "waited for the sink").contains("503 Service Unavailable"));
+    assert!(succeed(&mut rig.command("status")).contains("WARNING    seconds for which a file has waited"));
+    assert!(succeed(&mut rig.command("status --json")).contains("\"warnings\":[\"seconds"));
+
+    std::fs::rename(&moved, &sink).unwrap();
+    first.succeeds();
+    second.succeeds();
+    rig.cluster.wait_until_finished().unwrap();
+    await_reply(&rig, 0, "/health/data", "200 OK");
+}

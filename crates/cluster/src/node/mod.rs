@@ -14,6 +14,7 @@ mod follow;
 mod io;
 mod lag;
 mod outbox;
+mod outcomes;
 mod refusals;
 mod replicate;
 mod report;
@@ -39,6 +40,7 @@ use io::Context;
 pub use io::{Input, LinkId, Output, PackId, RequestId};
 use lag::LagTracker;
 use outbox::Outbox;
+use outcomes::OutcomeWatch;
 use refusals::Refusals;
 use replicate::SlowDisks;
 use sessions::{RegisteredFeed, TapSessions};
@@ -86,6 +88,7 @@ pub struct Node {
     lags: LagTracker,
     waits: Waits,
     refusals: Refusals,
+    outcomes: OutcomeWatch,
     clocks: NodeClocks,
     fetcher: Fetcher,
     copies: Copies,
@@ -129,6 +132,7 @@ impl Node {
             lags: LagTracker::new(tuning.max_lag_us),
             waits: Waits::default(),
             refusals: Refusals::default(),
+            outcomes: OutcomeWatch::default(),
             clocks: NodeClocks::default(),
             fetcher: Fetcher::default(),
             copies: Copies::default(),
@@ -246,6 +250,7 @@ impl Node {
             self.next_report = now + HEARTBEAT_US;
             self.copies.collect_garbage(cx);
             self.report();
+            self.review_outcomes();
             self.send_credit();
         }
         self.renew_credit();

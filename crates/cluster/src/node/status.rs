@@ -145,6 +145,7 @@ impl Node {
             stopped_shards: stopped_shards.collect(),
             nodes: nodes.collect(),
             taps: taps.collect(),
+            outcomes: self.outcomes.outcomes(now),
             unfetched_shards: unfetched_shards.len(),
             may_restart: restart_obstacle.is_none(),
             restart_obstacle,

@@ -1,0 +1,197 @@
+//! Notices that data is being lost or delayed, by what becomes of it and whatever the cause.
+
+use std::collections::BTreeMap;
+
+use crosstap_packet::TapId;
+use crosstap_protocol::ids::ObjectId;
+use crosstap_protocol::messages::TapCounters;
+use crosstap_protocol::status::Outcomes;
+use crosstap_timing::{SECOND, SteadyTime};
+
+use super::Node;
+
+/// How long data may wait unremarked, and for how long a loss is shown.
+const PATIENCE_US: u64 = 10 * SECOND;
+/// What is left of that for a late tap and the commit itself, after a batch and an interval of the default length.
+const SLACK_US: u64 = 6 * SECOND;
+
+impl Node {
+    pub(super) fn review_outcomes(&mut self) {
+        let (cluster, now) = (&*self.cx.cluster, self.cx.now);
+        for id in 0..cluster.taps.len() {
+            if let Some(beat) = &self.lags.of(id).last {
+                self.outcomes.handle_counters(id as TapId, &beat.counters, now);
+            }
+        }
+        let committed_us = cluster.lowest_position_us();
+        let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed_us));
+        let sent_us = taps().filter_map(|(id, tap)| tap.until_us.or(self.lags.of(id).watermark_us()));
+        let sight = Sight {
+            committed_us,
+            present_us: self.lags.present_us(now).filter(|_| taps().any(|(_, tap)| tap.is_live())),
+            sent_us: sent_us.max().unwrap_or(0),
+            cycle_us: cluster.layout.step_us + self.tuning.commit_interval_us,
+            evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,
+            outbox: &mut cluster.outbox().map(|file| file.object.id),
+        };
+        self.outcomes.review(sight, now);
+    }
+}
+
+/// What a node knows of the cluster at one moment.
+struct Sight<'a> {
+    committed_us: u64,
+    /// In capture time, if a live tap is open.
+    present_us: Option<u64>,
+    /// The furthest that any tap has sent.
+    sent_us: u64,
+    /// How far commits trail by design: a batch and a commit interval.
+    cycle_us: u64,
+    evictions: u64,
+    outbox: &'a mut dyn Iterator<Item = ObjectId>,
+}
+
+#[derive(Default)]
+pub(super) struct OutcomeWatch {
+    losses: BTreeMap<TapId, Rises>,
+    evictions: Rises,
+    committed_us: u64,
+    /// When commits last moved, or had nothing to do.
+    moved_at: Option<SteadyTime>,
+    commits_trail_us: Option<u64>,
+    /// When each file of the outbox was first seen there.
+    files: BTreeMap<ObjectId, SteadyTime>,
+}
+
+/// Watches a counter that may start again from zero. Its first value is history.
+#[derive(Default)]
+struct Rises {
+    count: Option<u64>,
+    rose_at: Option<SteadyTime>,
+}
+
+impl Rises {
+    fn handle(&mut self, count: u64, now: SteadyTime) {
+        if self.count.replace(count).is_some_and(|before| count != before && count > 0) {
+            self.rose_at = Some(now);
+        }
+    }
+
+    fn is_rising(&self, now: SteadyTime) -> bool {
+        self.rose_at.is_some_and(|at| now < at + PATIENCE_US)
+    }
+}
+
+impl OutcomeWatch {
+    fn handle_counters(&mut self, tap: TapId, counters: &TapCounters, now: SteadyTime) {
+        let lost = [counters.refused, counters.dropped, counters.capture_drops.unwrap_or(0)];
+        self.losses.entry(tap).or_default().handle(lost.into_iter().fold(0, u64::saturating_add), now);
+    }
+
+    fn review(&mut self, sight: Sight, now: SteadyTime) {
+        self.evictions.handle(sight.evictions, now);
+        let has_moved = std::mem::replace(&mut self.committed_us, sight.committed_us) != sight.committed_us;
+        let is_idle = sight.present_us.is_none() && sight.sent_us <= sight.committed_us;
+        let moved_at = *self.moved_at.insert(self.moved_at.filter(|_| !has_moved && !is_idle).unwrap_or(now));
+        // Recorded traffic has no present, and neither has a position before the first commit.
+        let trail_us = match sight.present_us.filter(|_| sight.committed_us > 0) {
+            Some(present_us) => present_us.saturating_sub(sight.committed_us),
+            None => now - moved_at,
+        };
+        self.commits_trail_us = (trail_us > PATIENCE_US.max(sight.cycle_us + SLACK_US)).then_some(trail_us);
+        self.files = sight.outbox.map(|id| (id, *self.files.get(&id).unwrap_or(&now))).collect();
+    }
+
+    pub fn outcomes(&self, now: SteadyTime) -> Outcomes {
+        Outcomes {
+            taps_losing_packets: self.losses.values().filter(|losses| losses.is_rising(now)).count(),
+            is_evicting: self.evictions.is_rising(now),
+            commits_trail_us: self.commits_trail_us,
+            outbox_wait_us: self.files.values().min().map(|&at| now - at).filter(|&us| us > PATIENCE_US),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_protocol::ids::{CommitId, Content, NodeId};
+
+    use super::*;
+
+    /// The state of things in one second. Times are in seconds too.
+    #[derive(Default)]
+    struct Second {
+        committed: u64,
+        present: Option<u64>,
+        sent: u64,
+        lost: u64,
+        evictions: u64,
+        files: std::ops::Range<u64>,
+    }
+
+    /// A punctual live cluster.
+    fn live(second: u64) -> Second {
+        Second {
+            committed: 96 + second,
+            present: Some(100 + second),
+            sent: 100 + second,
+            ..Second::default()
+        }
+    }
+
+    /// The seconds of a minute in which something is wrong.
+    fn troubled(story: impl Fn(u64) -> Second) -> Vec<u64> {
+        let mut watch = OutcomeWatch::default();
+        let is_troubled = |&second: &u64| {
+            let (now, state) = (SteadyTime::from_micros(second * SECOND), story(second));
+            watch.handle_counters(3, &TapCounters { dropped: state.lost, ..TapCounters::default() }, now);
+            let file = |sequence| ObjectId {
+                commit: CommitId { node: NodeId(0), epoch: 1, sequence },
+                content: Content::File(0),
+            };
+            let sight = Sight {
+                committed_us: state.committed * SECOND,
+                present_us: state.present.map(|present| present * SECOND),
+                sent_us: state.sent * SECOND,
+                cycle_us: 4 * SECOND,
+                evictions: state.evictions,
+                outbox: &mut state.files.map(file),
+            };
+            watch.review(sight, now);
+            watch.outcomes(now) != Outcomes::default()
+        };
+        (0..60).filter(is_troubled).collect()
+    }
+
+    #[test]
+    fn old_losses_a_late_tap_an_idle_cluster_and_a_replay_are_no_trouble() {
+        assert_eq!(troubled(|s| Second { lost: 9, evictions: 9, files: s..s + 3, ..live(s) }), []);
+        assert_eq!(troubled(|s| Second { committed: 92 + s, ..live(s) }), []);
+        assert_eq!(troubled(|_| Second { committed: 100, sent: 100, ..Second::default() }), []);
+        assert_eq!(troubled(|s| Second { committed: s / 3, sent: 9000, ..Second::default() }), []);
+    }
+
+    #[test]
+    fn losses_and_evictions_show_until_they_have_ceased() {
+        assert_eq!(troubled(|s| Second { lost: s.clamp(9, 20), ..live(s) }), Vec::from_iter(10..30));
+        assert_eq!(troubled(|s| Second { evictions: s.clamp(9, 20), ..live(s) }), Vec::from_iter(10..30));
+        // New agents count from zero.
+        let lost = |s| [50, 0, 7][s as usize / 20];
+        assert_eq!(troubled(|s| Second { lost: lost(s), ..live(s) }), Vec::from_iter(40..50));
+    }
+
+    #[test]
+    fn commits_that_stall_or_creep_show_until_they_have_caught_up() {
+        let stalled = |s: u64| Second { committed: if s < 40 { 96 + s.min(10) } else { 96 + s }, ..live(s) };
+        assert_eq!(troubled(stalled), Vec::from_iter(17..40));
+        assert_eq!(troubled(|s| Second { committed: 96 + s / 2, ..live(s) }), Vec::from_iter(13..60));
+        let recorded = |s| Second { committed: if s < 40 { 5 } else { s }, sent: 99, ..Second::default() };
+        assert_eq!(troubled(recorded), Vec::from_iter(11..40));
+    }
+
+    #[test]
+    fn files_that_wait_show_although_some_leave() {
+        let outbox = |s: u64| if s < 40 { s / 2..s + 1 } else { 0..0 };
+        assert_eq!(troubled(|s| Second { files: outbox(s), ..live(s) }), Vec::from_iter(21..40));
+    }
+}
