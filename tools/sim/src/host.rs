@@ -8,6 +8,7 @@ use crosstap_cluster::state::Command;
 use crosstap_cluster::worker::{Job, Outcome, Worker};
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::messages::ToNode;
 use crosstap_protocol::status::Membership;
 use crosstap_timing::MILLISECOND;
 use rand::Rng;
@@ -224,9 +225,7 @@ impl World<'_> {
                 if let (Command::Commit(commit), Some(process)) = (&command, &self.hosts[node].process) {
                     crate::copies::assert_two_sites(process.node.cluster(), commit);
                 }
-                if self.raft.leader.is_some_and(|leader| self.network.calls(node, leader)) {
-                    self.propose(node, command)
-                }
+                self.propose(node, command)
             }
             Output::StepDown { heir } => {
                 let mut heirs = heir.map(NodeId::index).into_iter().chain(0..self.scenario.voters());
@@ -273,6 +272,14 @@ impl World<'_> {
     }
 
     pub fn post(&mut self, ProcessId { node, life }: ProcessId, delay_us: u64, input: Input) {
+        if let Input::FromTap { link, message: ToNode::Heartbeat(_) } = input
+            && let Some(blackout_us) = self.blackouts_us.last()
+            && let Some(&(agent, _)) = self.links.get(&link)
+        {
+            self.heard_again_us
+                .entry((self.agents[agent].tap, blackout_us.end))
+                .or_insert(self.now_us + delay_us);
+        }
         let host = &mut self.hosts[node];
         if let Some(process) = host.process.as_mut().filter(|_| host.life == life) {
             process.post(self.now_us + delay_us, input);

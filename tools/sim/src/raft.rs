@@ -37,18 +37,22 @@ impl World<'_> {
         self.hosts[node].powered && self.now_us >= self.hosts[node].paused_until_us
     }
 
-    fn hears(&self, a: usize, b: usize) -> bool {
-        self.is_awake(a) && self.is_awake(b) && self.network.connects(Party::Node(a), Party::Node(b))
+    /// Whether `a`'s calls to `b` are answered.
+    fn calls(&self, a: usize, b: usize) -> bool {
+        self.is_awake(a)
+            && self.is_awake(b)
+            && self.network.calls(a, b)
+            && self.network.reaches(Party::Node(b), Party::Node(a))
     }
 
     fn has_majority(&self, node: usize) -> bool {
         let voters = self.scenario.voters();
-        (0..voters).filter(|&voter| self.hears(node, voter)).count() * 2 > voters
+        (0..voters).filter(|&voter| self.calls(node, voter)).count() * 2 > voters
     }
 
     /// The leader, if it can commit and `node` can hear it.
     pub fn leader_for(&self, node: usize) -> Option<usize> {
-        self.raft.leader.filter(|&leader| self.raft.election_us.is_none() && self.hears(node, leader))
+        self.raft.leader.filter(|&leader| self.raft.election_us.is_none() && self.calls(leader, node))
     }
 
     pub fn step_raft(&mut self) {
@@ -89,7 +93,7 @@ impl World<'_> {
     }
 
     pub fn propose(&mut self, node: usize, command: Command) {
-        let Some(leader) = self.leader_for(node) else { return };
+        let Some(leader) = self.leader_for(node).filter(|&leader| self.calls(node, leader)) else { return };
         let delay_us = self.network.delay_us(Party::Node(node), Party::Node(leader))
             + self.rng.random_range(0..50 * MILLISECOND);
         if self.rng.random_bool(0.03) {

@@ -42,9 +42,13 @@ impl World<'_> {
         }
         for Silence { tap, span_us, too_long_us } in &mut silences {
             let behind_us = self.tap_lag_us[*tap] + scenario.layout.step_us.min(RUNS_ON_US) + RECONNECT_US;
-            // A late tap may have been waited for when the last node stopped. That wait goes on after the restart.
-            let blackout_us =
-                self.blackouts_us.iter().find(|blackout_us| blackout_us.contains(&span_us.start));
+            // A late tap may have been waited for when the last node stopped. That wait goes on after the restart,
+            // unless the tap was heard in between.
+            let goes_on = |us: &&Range<u64>| {
+                (us.start..us.end + RECONNECT_US).contains(&span_us.start)
+                    && self.heard_again_us.get(&(*tap, us.end)).is_none_or(|&at_us| at_us > span_us.start)
+            };
+            let blackout_us = self.blackouts_us.iter().find(goes_on);
             let from_us = blackout_us
                 .filter(|_| self.tap_lag_us[*tap] > HARMLESS_US)
                 .map_or(span_us.start, |us| us.start);

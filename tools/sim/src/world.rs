@@ -58,6 +58,8 @@ pub struct World<'a> {
     pub begun: Vec<Fault>,
     /// When no node was running, in order.
     pub blackouts_us: Vec<Range<u64>>,
+    /// By tap and the end of a blackout, when its first heartbeat after that reached a node.
+    pub heard_again_us: BTreeMap<(usize, u64), u64>,
     pub tap_lag_us: Vec<u64>,
     /// By tap, the id of the file that its next agent would read.
     pub feeds: Vec<u64>,
@@ -139,6 +141,7 @@ impl<'a> World<'a> {
             agents: Vec::new(),
             begun: Vec::new(),
             blackouts_us: Vec::new(),
+            heard_again_us: BTreeMap::new(),
             tap_lag_us: vec![0; scenario.taps],
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),
