@@ -124,6 +124,7 @@ impl Controller {
         self.leading_since = leading.then(|| self.leading_since.unwrap_or(now));
         let Some(leading_since) = self.leading_since else {
             self.nodes.values_mut().for_each(NodeMonitor::forget_symptoms);
+            self.tap_monitor.forget_missed();
             (self.moves, self.progress) = Default::default();
             return Vec::new();
         };

@@ -36,6 +36,11 @@ pub struct TapFindings {
 }
 
 impl TapMonitor {
+    /// What became of a missed tap while this node did not lead says nothing about the links.
+    pub fn forget_missed(&mut self) {
+        self.missed.clear();
+    }
+
     pub fn review(
         &mut self,
         cluster: &ClusterState,
