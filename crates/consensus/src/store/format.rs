@@ -7,6 +7,7 @@
 //!
 //! Version 1 did not say which release's rules a command or a snapshot follows. It is upgraded in memory as it is
 //! read, and the first write then replaces the file as a whole, so a crash leaves one version or the other.
+//! Version 3 is laid out like 2. Its name keeps a release that knows only 2 away from newer commands and pieces.
 
 use std::io;
 
@@ -16,7 +17,8 @@ use openraft::EntryPayload;
 use super::image::{Image, Record};
 use crate::types::{decode, encode};
 
-const FORMAT: &[u8] = b"crosstap raft log, version 2";
+const FORMAT: &[u8] = b"crosstap raft log, version 3";
+const FORMAT_2: &[u8] = b"crosstap raft log, version 2";
 const FORMAT_1: &[u8] = b"crosstap raft log, version 1";
 const HEADER_BYTES: usize = 12;
 
@@ -43,7 +45,7 @@ pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
             decode::<Vec<Record>>(body)?.into_iter().for_each(|record| image.apply(record));
         } else if body == FORMAT_1 {
             is_version_1 = true;
-        } else if body != FORMAT {
+        } else if body != FORMAT && body != FORMAT_2 {
             let [found, known] = [body, FORMAT].map(String::from_utf8_lossy);
             let message =
                 format!("this is {found:?}, and this release reads only up to {known:?}; use a later one");

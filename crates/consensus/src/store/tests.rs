@@ -104,9 +104,9 @@ async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
     let path = dir.path().join("raft.log");
     std::fs::write(&path, &old).unwrap();
     // What a crash before the rename leaves.
-    std::fs::write(dir.path().join("raft.log.new"), &first_frame(2)[..30]).unwrap();
+    std::fs::write(dir.path().join("raft.log.new"), &first_frame(3)[..30]).unwrap();
 
-    for (writes, version) in [(false, 1), (true, 2), (true, 2)] {
+    for (writes, version) in [(false, 1), (true, 3), (true, 3)] {
         let store = Store::open(dir.path()).unwrap();
         let image = store.image().clone();
         assert!(!store.damaged && image.committed == Some(log_id(0)));
@@ -121,12 +121,28 @@ async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
     }
 }
 
+#[tokio::test]
+async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("raft.log");
+    std::fs::write(&path, [first_frame(2), format::batch(&[append(0..3)]).unwrap()].concat()).unwrap();
+    let store = Store::open(dir.path()).unwrap();
+    store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+    store.close().await;
+
+    assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(3)));
+    let image = Store::open(dir.path()).unwrap().image().clone();
+    let is_same =
+        |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0[..] == [7; 20]);
+    assert_eq!(image.entries.values().filter(is_same).count(), 3);
+}
+
 #[test]
 fn an_unknown_version_is_refused() {
     let dir = TempDir::new().unwrap();
-    std::fs::write(dir.path().join("raft.log"), first_frame(3)).unwrap();
+    std::fs::write(dir.path().join("raft.log"), first_frame(4)).unwrap();
     let message = Store::open(dir.path()).err().unwrap().to_string();
-    assert!(message.contains("raft.log") && message.contains("version 3"), "{message}");
+    assert!(message.contains("raft.log") && message.contains("version 4"), "{message}");
 }
 
 #[tokio::test]
