@@ -18,7 +18,7 @@ LOGIC = [
     "timing",
 ]
 # `report` needs it only in a test.
-NEED_UNSAFE = ["capture", "packet", "slice", "report", "testkit"]
+NEED_UNSAFE = ["capture", "packet", "report", "testkit"]
 
 
 def dependencies(crate: str) -> list[str]:
