@@ -189,6 +189,8 @@ impl HalfConnection {
         is_ordinary(segment)
             && is_unremarkable(segment)
             && self.ttl != 0
+            // A later piece knows its route, but its first packet picks the timing tap.
+            && self.sightings > 0
             && !self.is_first_to_follow_syn(segment)
             && (is_settled(SeenFlags::FIN | SeenFlags::DOUBTED_COPY)
                 || (is_settled(SeenFlags::empty()) && !self.passes_fin(segment) && !self.awaits_late_copy()))

@@ -337,8 +337,8 @@ fn two_directions_that_are_joined_book_each_packet_once_and_in_its_minute() {
 
 #[test]
 fn no_record_depends_on_where_the_lines_fall() {
-    // The last two have shown a dependence on the time of day.
-    for seed in seeds(300).chain([1150, 1870]) {
+    // The last three have shown a dependence on the time of day.
+    for seed in seeds(300).chain([538, 1150, 1870]) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (sightings, shift_us) = (harsh_traffic(rng, seed), rng.random_range(1..MINUTE));
         let mut later = sightings.clone();

@@ -1,0 +1,20 @@
+# What long runs of the tracker's property tests found
+
+## A record depended on the time of day
+Seed 538 of `booking::no_record_depends_on_where_the_lines_fall` gave a later piece a `server_rtt_us` that was null when all
+packets came 40 s later.
+
+A direction's first packet in a later piece picks the timing tap. The fast path skipped that, and kept the remembered tap. A connection's
+first packet after each multiple of 2²⁸ µs takes the general path, so the time of day decided. `fast_path::…` in `crates/tcp` missed it,
+because it compares only first pieces. The fast path now leaves a direction's first packet to the general one. The seed is in the test.
+
+The first guesses were wrong: that slices reorder two packets of the same microsecond, and that booking changes the state.
+
+## Packets in no record
+`floods::a_key_that_is_swamped_…` lost 3 of 1,000 packets before [L2](l2-scrubber-loses-packets.md) was fixed, and none after.
+
+## Left alone: whole after a gap, ambiguous without it
+A fuzzer with malformed traffic hid packets in gaps. In 3 of 86,122 seeds a record was whole, where the run without the gap had it
+`ambiguous`. In one, nothing else differed. In two, with a `resume-window` of 4 s, the gap had changed a partial connection's state, so
+that a packet long after it began a first piece instead of a later one. With evictions, one of 8,690 seeds did
+the like, for a SYN at the very end of a 30-day `idle-timeout`; it was not traced. Marking those needs a memory of every partial connection that has closed.
