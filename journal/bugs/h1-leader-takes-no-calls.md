@@ -13,6 +13,9 @@ If no hand-over has come of it after 1 s, the silent node is fenced after all.
 while the voters' still counted as fresh. The simulator's reports are in step, and did not show it. Silence now counts only once most
 voters have been heard 0.5 s after it began.
 
+**A second** handed over without a quorum. The heir stayed a candidate, so two voters that came back found no leader to confirm, and H11's script
+failed. A leader now hands over only while most voters answer it.
+
 **Cost.** A report grows by a byte or two for each node that its sender hears. With a `failure-timeout` under 0.75 s, fencing takes up to that long.
 
 **Not covered.** A single voter has nobody to hand over to.

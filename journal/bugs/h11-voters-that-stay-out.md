@@ -23,7 +23,8 @@ The model check runs the changed rule, also with every peer answering as if it w
 **Cost.** With five voters, two disks that are rolled back unnoticed while a third voter is away can now lose a commit. Promise 1 covers one disk,
 and empty or damaged ones still wait. No rule that lets the four go on can tell the cases apart; a test in the model plays that trace.
 
-**Not covered.** The four still wait if the silent voter was the last leader, which may hold an acknowledgement that one of them has forgotten.
+**Not covered.** The four still wait if the silent voter was the last leader, which may hold an acknowledgement that one of them has forgotten,
+or if the quorum was lost in the middle of an election.
 The model's voters still do not change; this fix does not touch how the rule picks the membership.
 
 **Tests.** `boot/rule.rs`, `boot/model.rs`, and `the_only_voter_moves_to_another_address`.

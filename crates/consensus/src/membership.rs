@@ -9,7 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, RaftMetrics};
 use tokio::sync::watch;
 
-use crate::boot::{Boot, is_majority};
+use crate::boot::{Boot, is_majority, is_quorum};
 use crate::types::{Address, Membership, Name, Raft, Types};
 use crate::{Consensus, Machine, Peer};
 
@@ -74,14 +74,18 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
 /// `preferred` one if possible, and else the one with the most entries.
 pub async fn hand_over<M: Machine>(raft: &Raft<M>, preferred: Option<&str>) -> bool {
     let metrics = raft.metrics().borrow_watched().clone();
-    let caught_up = caught_up(&metrics);
-    let heirs =
-        metrics.membership_config.voter_ids().filter(|name| *name != metrics.id && caught_up.contains(name));
+    let heirs = heirs(metrics.membership_config.membership(), &metrics.id, &caught_up(&metrics));
     let held = |name: &Name| metrics.replication.as_ref().and_then(|held| held.get(name));
-    match heirs.max_by_key(|name| (Some(name.as_str()) == preferred, held(name))) {
+    match heirs.into_iter().max_by_key(|name| (Some(name.as_str()) == preferred, held(name))) {
         Some(heir) => raft.trigger().transfer_leader(heir).await.is_ok(),
         None => false,
     }
+}
+
+/// None without a quorum: the heir would be left a candidate, and the boot rule wants a leader while a voter is silent.
+fn heirs(group: &Membership, leader: &Name, caught_up: &BTreeSet<Name>) -> Vec<Name> {
+    let can_elect = is_quorum(group, |name| caught_up.contains(name));
+    group.voter_ids().filter(|name| can_elect && name != leader && caught_up.contains(name)).collect()
 }
 
 fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
@@ -127,4 +131,17 @@ fn next_change(
     let retired: BTreeSet<_> =
         group.non_write_voter_ids().filter(|name| !addresses.contains_key(name)).collect();
     (grace_over && !retired.is_empty()).then_some(ChangeMembers::RemoveNodes(retired))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_leader_has_heirs_only_while_one_could_be_elected() {
+        let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
+        let group = Membership::new_with_defaults(vec![names.iter().cloned().collect()], []);
+        let heirs_of = |running: usize| heirs(&group, &names[0], &names[..running].iter().cloned().collect());
+        assert_eq!((heirs_of(2), heirs_of(3)), (Vec::new(), names[1..3].to_vec()));
+    }
 }

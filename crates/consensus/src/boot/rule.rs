@@ -170,7 +170,7 @@ fn highest_vote<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<&'a Vot
     reports.filter_map(|report| report.vote.as_ref()).max_by_key(|vote| (&vote.leader_id, vote.committed))
 }
 
-fn is_quorum(membership: &Membership, counts: impl Fn(&Name) -> bool) -> bool {
+pub fn is_quorum(membership: &Membership, counts: impl Fn(&Name) -> bool) -> bool {
     membership.get_joint_config().iter().all(|voters| is_majority(voters, &counts))
 }
 
