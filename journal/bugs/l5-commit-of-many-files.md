@@ -7,6 +7,9 @@
 **Fix.** The index has 32 bits, which postcard stores alike. That alone left a hang at about twice as many files, since Raft takes no entry over
 16 MiB. So a worker also pauses for a commit once its shards have stopped in 256 different minutes.
 
-**Cost.** Sparse recordings take more commits.
+That made the recording wait for the outbox, where each upload looked up all 5,120 files in the cluster state, at some 330 files a second.
+Without the look-ups it is about twice that.
+
+**Cost.** Sparse recordings take more commits, and are acknowledged only as fast as their files are published.
 
 **Tests.** `each_of_more_than_65_536_files_has_an_id_of_its_own` and `sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry`.

@@ -19,9 +19,15 @@ use crosstap_timing::{RETRY_US, SteadyTime};
 pub(super) struct Outbox {
     /// No further file is read while more than half of this many bytes are being read or uploaded.
     budget_bytes: u64,
-    /// The unpublished files that this node holds.
-    files: BTreeMap<ObjectId, State>,
+    /// The unpublished files that this node holds. Each upload goes through them all, so that must take no look-ups.
+    files: BTreeMap<ObjectId, File>,
     uploads: Uploads,
+}
+
+struct File {
+    /// Whether this node is its first running holder.
+    is_own: bool,
+    state: State,
 }
 
 enum State {
@@ -44,17 +50,24 @@ impl Outbox {
     }
 
     pub fn sync(&mut self, cx: &Context) {
-        self.files.retain(|&id, _| cx.cluster.object(id).is_some());
-        for file in cx.cluster.outbox().filter(|file| file.object.holders.contains(&cx.me)) {
-            self.files.entry(file.object.id).or_insert(State::Waiting { since: cx.now });
-        }
+        // Both are in the order of their ids.
+        let mut known = std::mem::take(&mut self.files).into_iter().peekable();
+        let held = cx.cluster.outbox().map(|file| &file.object).filter(|file| file.holders.contains(&cx.me));
+        let files = held.map(|object| {
+            while known.next_if(|(id, _)| *id < object.id).is_some() {}
+            let old = known.next_if(|(id, _)| *id == object.id);
+            let state = old.map_or(State::Waiting { since: cx.now }, |(_, file)| file.state);
+            let first = object.holders.iter().find(|&&node| cx.cluster.member(node).up);
+            (object.id, File { is_own: first == Some(&cx.me), state })
+        });
+        self.files = files.collect();
     }
 
     /// A file is reported as published only once the wall clock is known, since its delay is measured by
     /// that. Recorded traffic has no delay.
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
-        for (&id, state) in &mut self.files {
+        for (&id, File { state, .. }) in &mut self.files {
             if let State::Published { at, due } = state
                 && cx.now >= *due
                 && let Some(wall_us) = wall_us().or(outbox_file(cx, id).deadlines.is_empty().then_some(0))
@@ -73,7 +86,7 @@ impl Outbox {
 
     fn start_uploads(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
         let stuck: Vec<_> = fetcher.unreadable().collect();
-        let is_busy = |(id, state): &(&ObjectId, &State)| {
+        let is_busy = |(id, File { state, .. }): &(&ObjectId, &File)| {
             matches!(state, State::Fetching | State::Uploading { .. }) && !stuck.contains(id)
         };
         let mut busy: Vec<_> =
@@ -82,7 +95,7 @@ impl Outbox {
             && let Some(id) = self.next_file(cx)
             && self.uploads.admits(cx.now, &busy, outbox_file(cx, id).object.len)
         {
-            self.files.insert(id, State::Fetching);
+            self.files.entry(id).and_modify(|file| file.state = State::Fetching);
             busy.push(outbox_file(cx, id).object.len);
             fetcher.want(cx, id);
         }
@@ -93,10 +106,9 @@ impl Outbox {
     /// working through a backlog from the oldest.
     fn next_file(&self, cx: &Context) -> Option<ObjectId> {
         let head_start_us = self.uploads.head_start_us(cx.now);
-        let turn = |(&id, state): (&ObjectId, &State)| {
-            let &State::Waiting { since } = state else { return None };
-            let first = outbox_file(cx, id).object.holders.iter().find(|&&node| cx.cluster.member(node).up);
-            if first == Some(&cx.me) {
+        let turn = |(&id, file): (&ObjectId, &File)| {
+            let State::Waiting { since } = file.state else { return None };
+            if file.is_own {
                 Some((Turn::Own(since), id))
             } else {
                 (cx.now >= since + head_start_us).then_some((Turn::Helping(Reverse(since)), id))
@@ -106,7 +118,7 @@ impl Outbox {
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, object: Object) {
-        if let Some(state @ State::Fetching) = self.files.get_mut(&object.id) {
+        if let Some(File { state: state @ State::Fetching, .. }) = self.files.get_mut(&object.id) {
             let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
             let allowance_us = self.uploads.allowance_us(cx.now, bytes.len() as u64);
             let request = cx.request(|request| Output::Publish { request, path, bytes, allowance_us });
@@ -115,7 +127,7 @@ impl Outbox {
     }
 
     pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool) {
-        for (&id, state) in &mut self.files {
+        for (&id, File { state, .. }) in &mut self.files {
             if let State::Uploading { request, began_at } = *state
                 && request == answered
             {
