@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_cluster::node::{Input, Node, Output, PackId};
 use crosstap_cluster::object::Object;
-use crosstap_cluster::state::Command;
 use crosstap_cluster::worker::{Job, Outcome, Worker};
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ShardId};
@@ -222,7 +221,7 @@ impl World<'_> {
                 }
             }
             Output::Propose(command) => {
-                if let (Command::Commit(commit), Some(process)) = (&command, &self.hosts[node].process) {
+                if let (Some(commit), Some(process)) = (command.commit(), &self.hosts[node].process) {
                     crate::copies::assert_two_sites(process.node.cluster(), commit);
                 }
                 self.propose(node, command)
