@@ -1,6 +1,8 @@
 //! Finds the connections among version 1 records, which have no `resumed_from`, and those that went on after the upgrade.
 
+use std::collections::BTreeSet;
 use std::mem::swap;
+use std::ops::Range;
 
 use crosstap_export::layout::{LONG_RECORDS, MINUTE_US, RECORDS, RecordPath, minute_folder};
 use crosstap_record::{Handshake, Record};
@@ -17,30 +19,50 @@ const MAX_SILENCE_US: u64 = 60 * MINUTE_US;
 pub async fn reach_us(sink: &Sink) -> Result<u64, SinkError> {
     /// For the files that the search passes over, and that end a little later.
     const SLACK_US: u64 = 5 * MINUTE_US;
-    let mut reach_us = 0;
+    let mut ends = Vec::new();
     for root in [RECORDS, LONG_RECORDS] {
         // Its files are the oldest, so bisection finds the last of them.
         let (mut minutes, mut probe) = (0..u64::from(u32::MAX), 0);
         while !minutes.is_empty() {
-            let mut walk = MinuteWalk::new(sink, root, probe..minutes.end, Order::OldestFirst);
-            let mut old_file = None;
-            while let Some(minute) = walk.next().await? {
-                let paths = sink.list(&minute_folder(root, minute)).await?;
-                let Some(file) = paths.iter().find_map(|path| RecordPath::parse(path)) else { continue };
-                match sink.footer(&file.path).await {
-                    Err(SinkError::Unreadable { .. }) => continue,
-                    footer => old_file = footer?.is_version_1().then_some((minute, file.minutes.end)),
-                }
-                break;
-            }
-            if let Some((_, end)) = old_file {
-                reach_us = reach_us.max(end * MINUTE_US + SLACK_US + MAX_SILENCE_US);
-            }
+            let old_file = first_if_old(sink, root, probe..minutes.end, 1).await?;
+            ends.extend(old_file.map(|(_, end)| end));
             minutes = old_file.map_or(minutes.start..probe, |(minute, _)| minute + 1..minutes.end);
             probe = minutes.start.midpoint(minutes.end);
         }
+        // The minute of the upgrade has files of both releases, in any order.
+        ends.extend(first_if_old(sink, root, minutes.start..u64::MAX, usize::MAX).await?.map(|(_, end)| end));
     }
-    Ok(reach_us)
+    Ok(ends.into_iter().max().map_or(0, |end| end * MINUTE_US + SLACK_US + MAX_SILENCE_US))
+}
+
+/// The first of these minutes that has a readable file, if one of its first `writers` wrote version 1, and where
+/// that file ends.
+async fn first_if_old(
+    sink: &Sink,
+    root: &'static str,
+    minutes: Range<u64>,
+    writers: usize,
+) -> Result<Option<(u64, u64)>, SinkError> {
+    let mut walk = MinuteWalk::new(sink, root, minutes, Order::OldestFirst);
+    while let Some(minute) = walk.next().await? {
+        let paths = sink.list(&minute_folder(root, minute)).await?;
+        let mut asked = BTreeSet::new();
+        for (path, file) in paths.iter().filter_map(|path| Some((path, RecordPath::parse(path)?))) {
+            // The names of one process's files differ only after the last dash.
+            let writer = path.rsplit_once('-').map(|(writer, _)| writer);
+            if asked.len() < writers && !asked.contains(&writer) {
+                match sink.footer(path).await {
+                    Ok(footer) if footer.is_version_1() => return Ok(Some((minute, file.minutes.end))),
+                    Err(SinkError::Unreadable { .. }) => {}
+                    other => _ = other.map(|_| asked.insert(writer))?,
+                }
+            }
+        }
+        if !asked.is_empty() {
+            break;
+        }
+    }
+    Ok(None)
 }
 
 /// Whether `next` goes on with the connection of `previous`, the record of version 1 before it on the same key.

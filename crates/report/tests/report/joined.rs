@@ -33,6 +33,10 @@ pub async fn sink_with_pieces() -> Fixture {
                     (piece.s2c.last_seq, piece.ending) = (None, Ending::Reset);
                 }
             }
+            if later % 7 == 0 {
+                // Its losses were SYNs, which name no link.
+                (piece.c2s.lost_between_taps, piece.c2s.lost_between) = (Some(1000), None);
+            }
             if let Some(&reason) = PartialReason::ALL.get(later % 97) {
                 piece.partial_reasons.insert(reason);
             }
@@ -173,6 +177,22 @@ async fn connections_go_on_across_the_upgrade() {
         let rows = joined_rows(&fixture, &range.replace('T', "2026-01-01T"), tight).await;
         assert!(rows.len() > 50 && rows.iter().all(|row| all.contains(row)), "{range}");
     }
+}
+
+#[tokio::test]
+async fn version_1_is_found_behind_a_newer_file_of_its_minute() {
+    let mut fixture = Fixture::upgraded();
+    fixture.records.truncate(2);
+    for (record, time) in fixture.records.iter_mut().zip(["00:00:30", "00:04:30"]) {
+        let time_us = crosstap_report::parse_time(&format!("2026-01-01 {time}")).unwrap();
+        (record.first_seen_us, record.last_seen_us) = (time_us, time_us);
+    }
+    let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
+    fixture.records.iter().for_each(|record| crosstap_testkit::PushWhole::push_whole(&mut exporter, record));
+    let files = crosstap_export::seal("a-1", vec![exporter.cut()]);
+    assert!(files.iter().any(|file| file.path.starts_with("connections/long/2026-01-01/00/00/a-1")));
+    fixture.publish(&files).await;
+    assert_eq!(joined_rows(&fixture, "", JoinLimits::default()).await.len(), 402 + 2);
 }
 
 #[tokio::test]
