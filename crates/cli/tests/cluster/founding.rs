@@ -56,12 +56,18 @@ fn no_cluster_is_founded_over_any_nodes_pieces() {
     let mut rig = started(3);
     let data = rig.cluster.config.dir.join("data");
     rig.cluster.nodes.iter_mut().for_each(|node| node.kill().unwrap());
-    for folder in ["n1", "n2", "n3/raft"] {
-        fs::remove_dir_all(data.join(folder)).unwrap();
+    // Two nodes have each piece, so one besides the founder has some.
+    let has_pieces = |node: &&str| {
+        let mut files = fs::read_dir(data.join(node).join("pieces")).unwrap();
+        files.any(|file| file.unwrap().path().extension().is_some_and(|end| end == "bundle"))
+    };
+    let keeper = ["n2", "n3"].into_iter().find(has_pieces).unwrap();
+    for node in ["n1", "n2", "n3"] {
+        fs::remove_dir_all(data.join(node).join(if node == keeper { "raft" } else { "" })).unwrap();
     }
     fs::remove_dir_all(rig.sink().join("nodes")).unwrap();
     rig.cluster.nodes.iter_mut().for_each(|node| node.start().unwrap());
-    await_refusal(&rig.cluster.config_path(), "an earlier one's data is on n3");
+    await_refusal(&rig.cluster.config_path(), &format!("an earlier one's data is on {keeper}"));
 }
 
 #[test]
