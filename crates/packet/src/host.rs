@@ -1,6 +1,8 @@
 //! Frames that a capturing host may have sent itself, on a port that only listens.
 
-use crate::{Frame, link_type};
+use crate::layer::{Layer, Rest};
+use crate::tag::{ether_type, is_vlan};
+use crate::{Frame, link, link_type};
 
 impl Frame<'_> {
     /// For a frame without TCP. Linux's own link types tell the direction. Ethernet does not, so there it goes by
@@ -10,14 +12,25 @@ impl Frame<'_> {
         match self.link_type {
             link_type::LINUX_SLL => self.data.get(1) == Some(&OUTGOING),
             link_type::LINUX_SLL2 => self.data.get(10) == Some(&OUTGOING),
-            link_type::ETHERNET => match self.data.get(12..).unwrap_or_default() {
-                // ARP and LLDP.
-                [0x08, 0x06, ..] | [0x88, 0xcc, ..] => true,
-                [0x08, 0x00, ip @ ..] | [0x86, 0xdd, ip @ ..] => is_discovery(ip),
-                _ => false,
+            other => link::first(other, Rest::of(self.data, self.wire_len))
+                .is_ok_and(|(layer, rest)| is_usual(layer, rest)),
+        }
+    }
+}
+
+/// Looks behind VLAN tags, but into no tunnel or label.
+fn is_usual(mut layer: Layer, mut rest: Rest<'_>) -> bool {
+    const ARP: u16 = 0x0806;
+    const LLDP: u16 = 0x88cc;
+    loop {
+        match layer {
+            Layer::Typed(ARP | LLDP) => return true,
+            Layer::Typed(ether_type::IPV4 | ether_type::IPV6) | Layer::Ip => return is_discovery(rest.data),
+            Layer::Typed(kind) if !is_vlan(kind) => return false,
+            _ => match layer.enter(rest) {
+                Ok(next) => (layer, rest) = next,
+                Err(_) => return false,
             },
-            link_type::RAW | link_type::IPV4 | link_type::IPV6 => is_discovery(self.data),
-            _ => false,
         }
     }
 }

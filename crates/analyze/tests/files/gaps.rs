@@ -314,26 +314,44 @@ fn bytes_that_pass_another_tap_at_the_change_of_file_are_no_missing_file() {
     assert_eq!([3, 4].map(partial), [[false], [true]]);
 }
 
+/// One of two mirrors is dark for 40 s, but for a frame each second that has `rest` after its addresses.
+fn dark_but_for(taps: &[Vec<Frame>], rest: &[u8]) -> Run {
+    let frame = |second: i64| {
+        let mut frame = taps[1][0].clone();
+        (frame.time_us, frame.data) = (START_US + second * SECOND, [&[2; 12], rest, &[0; 28]].concat());
+        frame
+    };
+    two_taps(
+        &taps[0],
+        &[during(&taps[1], 0..30), (31..70).map(frame).collect(), during(&taps[1], 70..99)].concat(),
+    )
+}
+
+fn ipv6(protocol: u8, first: u8) -> Vec<u8> {
+    [&[0x86, 0xdd, 0x60, 0, 0, 0, 0, 8, protocol][..], &[1; 33], &[first]].concat()
+}
+
 #[test]
 fn frames_that_the_capturing_host_may_have_sent_do_not_end_a_dark_mirrors_gap() {
     let taps = generated("carrier,taps=2,pps=1k,duration=90s");
-    let with_frames = |rest: &[u8]| {
-        let frame = |second: i64| {
-            let mut frame = taps[1][0].clone();
-            (frame.time_us, frame.data) = (START_US + second * SECOND, [&[2; 12], rest, &[0; 28]].concat());
-            frame
-        };
-        two_taps(
-            &taps[0],
-            &[during(&taps[1], 0..30), (31..70).map(frame).collect(), during(&taps[1], 70..99)].concat(),
-        )
-    };
-    let ipv6 =
-        |protocol, first| [&[0x86, 0xdd, 0x60, 0, 0, 0, 0, 8, protocol][..], &[1; 33], &[first]].concat();
     let (lldp, router_solicitation, ospf_hello) = (vec![0x88, 0xcc], ipv6(58, 133), ipv6(89, 3));
     let whole = two_taps(&taps[0], &taps[1]);
-    with_frames(&lldp).assert_right_or_partial(&whole);
-    with_frames(&router_solicitation).assert_right_or_partial(&whole);
-    let drained = with_frames(&ospf_hello).records;
-    assert_eq!(drained.iter().find(|record| !record.missing_taps.is_empty()), None);
+    for tags in [&[][..], &[0x88, 0xa8, 0, 1, 0x81, 0, 0, 2]] {
+        let with_frames = |rest: &[u8]| dark_but_for(&taps, &[tags, rest].concat());
+        with_frames(&lldp).assert_right_or_partial(&whole);
+        with_frames(&router_solicitation).assert_right_or_partial(&whole);
+        let drained = with_frames(&ospf_hello).records;
+        assert_eq!(drained.iter().find(|record| !record.missing_taps.is_empty()), None);
+    }
+}
+
+/// An open bug: see journal/bugs/hosts-own-frames.md.
+#[test]
+#[should_panic(expected = "a record is whole and lacks the dark tap's packets")]
+fn a_ping_from_the_capturing_host_does_not_end_a_dark_mirrors_gap() {
+    let taps = generated("carrier,taps=2,pps=1k,duration=90s");
+    let (whole, found) = (two_taps(&taps[0], &taps[1]).records, dark_but_for(&taps, &ipv6(58, 128)).records);
+    let is_wrong = |record| !whole.contains(record);
+    let mut unmarked = found.iter().filter(|record| record.partial_scope().is_none());
+    assert!(!unmarked.any(is_wrong), "a record is whole and lacks the dark tap's packets");
 }
