@@ -11,10 +11,13 @@ A peer now says whether it has passed the check itself. One that has decides. Wh
 Asking every member was wrong: a cluster of one that restarted before an added node's first start would not publish. It asks those
 that commits count on.
 
+The first fix gave every answer 2 s. A sink that took 2.2 s for a request was then never confirmed, and a restarted cluster published
+nothing. Each round now waits twice as long as the last one took, up to 30 s.
+
 A marker in S3, like a directory's, would not do. Released sinks have none, and a wrong node of a new cluster would make its own.
 
 **Cost.** A node that restarts publishes only once a peer can read the sink; a commit needs a peer anyway. A wrong node that started in an outage
 fails over when that ends. If most nodes have the same wrong address and no right one is publishing, they win, and the others exit.
 
-**Tests.** `a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix` in `crates/cli/tests/cluster/sink.rs`, and the
+**Tests.** `a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix` and `nodes_confirm_a_slow_sink_…` in `crates/cli/tests/cluster/sink.rs`, and the
 rule's in `crates/node/src/agreement.rs`.

@@ -139,8 +139,13 @@ impl Peers {
     }
 
     /// `None` if the peer does not answer, or cannot read its sink.
-    pub fn check_mark(&mut self, node: &NodeSpec, mark: u64) -> impl Future<Output = Option<Answer>> + use<> {
-        let reply = self.call(node, Request::CheckMark(mark), None, time_limit(2, 0));
+    pub fn check_mark(
+        &mut self,
+        node: &NodeSpec,
+        mark: u64,
+        limit: Duration,
+    ) -> impl Future<Output = Option<Answer>> + use<> {
+        let reply = self.call(node, Request::CheckMark(mark), None, limit);
         async { messages::decode(&reply.await.ok()?).ok() }
     }
 

@@ -17,8 +17,10 @@ use crate::agreement::{Answer, Verdict, judge};
 use crate::copies::Peers;
 use crate::marker::{Marker, mark_path};
 
-/// How long a starting node or a peer's question waits for the sink. An outage must hold up neither.
+/// How long a starting node waits for the sink, and for its peers. An outage must not hold it up.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A running node waits longer each time that the answers are late, up to this, since a slow sink is still a sink.
+const LONGEST_ANSWER: Duration = Duration::from_secs(30);
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,11 +89,11 @@ impl NodeSink {
         let Shared { sink, marker, .. } = &*self.0;
         let written = timeout(ANSWER_TIMEOUT, self.write_mark()).await;
         match written.with_context(|| format!("the sink {} does not answer", sink.address())).flatten() {
-            Ok(()) => _ = self.check(cluster, peers).await?,
+            Ok(()) => _ = self.check(cluster, peers, ANSWER_TIMEOUT).await?,
             Err(error) => {
                 // A directory that this node has never used is more likely the wrong one than away.
                 if sink.is_directory() && !marker.was_seen() {
-                    self.ask(cluster, peers, &format!(" ({error:#})")).await?;
+                    self.ask(cluster, peers, ANSWER_TIMEOUT, &format!(" ({error:#})")).await?;
                 }
                 self.note(Err(error));
             }
@@ -100,8 +102,13 @@ impl NodeSink {
     }
 
     /// Lets the node publish if the others find its mark, which it has written. Fails if they have another sink.
-    async fn check(&self, cluster: &ClusterState, peers: &mut Peers) -> anyhow::Result<bool> {
-        let is_shared = self.ask(cluster, peers, "").await?;
+    async fn check(
+        &self,
+        cluster: &ClusterState,
+        peers: &mut Peers,
+        limit: Duration,
+    ) -> anyhow::Result<bool> {
+        let is_shared = self.ask(cluster, peers, limit, "").await?;
         if is_shared {
             self.0.health.lock().unwrap().is_shared = true;
             self.note(Ok(()));
@@ -110,11 +117,17 @@ impl NodeSink {
     }
 
     /// False if too few of the other nodes can tell. `cause` is added to the error.
-    async fn ask(&self, cluster: &ClusterState, peers: &mut Peers, cause: &str) -> anyhow::Result<bool> {
+    async fn ask(
+        &self,
+        cluster: &ClusterState,
+        peers: &mut Peers,
+        limit: Duration,
+        cause: &str,
+    ) -> anyhow::Result<bool> {
         let Shared { sink, node, mark, .. } = &*self.0;
         let others = || cluster.counted_nodes().filter(|other| other.spec.name != *node);
         let asked = others().map(|other| {
-            let answer = peers.check_mark(&other.spec, *mark);
+            let answer = peers.check_mark(&other.spec, *mark, limit);
             async move { (answer.await, other.spec.name.as_str()) }
         });
         let mut asked: FuturesUnordered<_> = asked.collect();
@@ -143,7 +156,7 @@ impl NodeSink {
 
     /// What the sink shows of another node's mark, or `None` if it cannot be read.
     pub async fn answer(&self, node: &str, mark: u64) -> Option<Answer> {
-        let sees_mark = match timeout(ANSWER_TIMEOUT, self.files().get(&mark_path(node))).await.ok()? {
+        let sees_mark = match timeout(LONGEST_ANSWER, self.files().get(&mark_path(node))).await.ok()? {
             Ok(bytes) => bytes == mark_text(mark),
             Err(error) => error.is_not_found().then_some(false)?,
         };
@@ -155,13 +168,17 @@ impl NodeSink {
     /// Then notices a directory that goes away, and any sink that comes back, also while there is nothing to publish.
     pub async fn watch(self, cluster: impl Fn() -> Arc<ClusterState>, mut peers: Peers) -> anyhow::Error {
         let (sink, health, began) = (self.files(), &self.0.health, Instant::now());
+        let mut limit = ANSWER_TIMEOUT;
         while !self.is_shared() {
             tokio::time::sleep(CHECK_INTERVAL).await;
             if let Err(error) = self.write_mark().await {
                 self.note(Err(error));
                 continue;
             }
-            match self.check(&cluster(), &mut peers).await {
+            let asked = Instant::now();
+            let outcome = self.check(&cluster(), &mut peers, limit).await;
+            limit = (2 * asked.elapsed()).clamp(ANSWER_TIMEOUT, LONGEST_ANSWER);
+            match outcome {
                 Ok(false) if began.elapsed() > HUNG_AFTER => {
                     self.note(Err(anyhow!(
                         "too few other nodes can say that {} is their sink",

@@ -31,6 +31,11 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.map(|path| Config::load(&path)).transpose()?;
     let address = args.sink.as_ref().or(config.as_ref().map(|config| &config.sink)).context("name a sink")?;
+    // A cluster's sink may be new or away, and its health is wanted most then. Each view checks the sink itself.
+    let sink = match args.sink {
+        Some(_) => Sink::open_for_reading(address).await?,
+        None => Sink::open_marked(address, None)?,
+    };
     let read_password = |path: PathBuf| {
         let text =
             std::fs::read_to_string(&path).with_context(|| format!("password file {}", path.display()))?;
@@ -38,7 +43,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let console = Console::bind(Options {
         password: args.password_file.map(read_password).transpose()?,
-        sink: Sink::open_for_reading(address).await?,
+        sink,
         listen: args.listen,
         status: config.as_ref().map(status_source).transpose()?,
     })

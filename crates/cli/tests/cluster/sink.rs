@@ -69,21 +69,24 @@ fn on_s3<'a>(command: &'a mut Command, mock: &S3Mock) -> &'a mut Command {
     command.env_clear().envs(mock.settings())
 }
 
+/// Starts one of the rig's nodes, with a prefix in the mock as its sink.
+fn start_on_s3(rig: &Rig, mock: &S3Mock, name: &str, prefix: &str) -> Job {
+    let text = fs::read_to_string(rig.cluster.config_path()).unwrap();
+    let is_other = |line: &&str| !line.starts_with("sink");
+    let lines: Vec<_> = text.lines().filter(is_other).collect();
+    let config = rig.cluster.config.dir.join(format!("{name}.toml"));
+    fs::write(&config, format!("sink = \"{}/{prefix}\"\n{}", S3Mock::SINK, lines.join("\n"))).unwrap();
+    let mut node = crosstap(&format!("node --name {name} --workers 1 --memory 512MiB --config"));
+    node.arg(config).arg("--data").arg(rig.cluster.config.dir.join("data").join(name));
+    Job::start(on_s3(&mut node, mock))
+}
+
 #[test]
 fn a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix() {
     let (mut rig, mock) = (Rig::start(3, &[] as &[&str], Duration::from_secs(18)), S3Mock::start());
     rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
     mock.set_faults(|_, _| Some(S3Fault::Status(503)));
-    let start = |(name, prefix): (&str, &str)| {
-        let text = fs::read_to_string(rig.cluster.config_path()).unwrap();
-        let is_other = |line: &&str| !line.starts_with("sink");
-        let lines: Vec<_> = text.lines().filter(is_other).collect();
-        let config = rig.cluster.config.dir.join(format!("{name}.toml"));
-        fs::write(&config, format!("sink = \"{}/{prefix}\"\n{}", S3Mock::SINK, lines.join("\n"))).unwrap();
-        let mut node = crosstap(&format!("node --name {name} --workers 1 --memory 512MiB --config"));
-        node.arg(config).arg("--data").arg(rig.cluster.config.dir.join("data").join(name));
-        Job::start(on_s3(&mut node, &mock))
-    };
+    let start = |(name, prefix)| start_on_s3(&rig, &mock, name, prefix);
     let [_n1, _n2, n3] = [("n1", "right"), ("n2", "right"), ("n3", "wrong")].map(start);
     let began = Instant::now();
     while !n3.has_printed("records wait in the outbox") {
@@ -133,4 +136,32 @@ fn an_empty_folder_is_no_sink_but_an_analysis_of_nothing_is() {
     fs::write(dir.path().join("header.pcap"), capture).unwrap();
     succeed(crosstap("analyze header.pcap --out empty").current_dir(&dir));
     assert!(succeed(crosstap("records empty").current_dir(&dir)).contains("holds no records yet"));
+}
+
+#[test]
+fn nodes_confirm_a_slow_sink_and_publish_there() {
+    let (mut rig, mock) = (Rig::start(3, &[] as &[&str], Duration::from_secs(18)), S3Mock::start());
+    rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
+    mock.set_faults(|method, key| {
+        (method == "GET" && key.ends_with(".mark")).then_some(S3Fault::Slow(Duration::from_millis(2500)))
+    });
+    let _nodes = ["n1", "n2", "n3"].map(|name| start_on_s3(&rig, &mock, name, "slow"));
+    rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
+    succeed(&mut rig.command("replay --generate demo,taps=2,pps=1k,duration=2s"));
+    rig.cluster.wait_until_finished().unwrap();
+    assert!(mock.keys().iter().any(|key| key.ends_with(".parquet")));
+}
+
+#[test]
+fn a_clusters_console_starts_before_its_sink_is_there() {
+    let dir = tempfile::tempdir().unwrap();
+    succeed(crosstap("init cluster --node n1=127.0.0.1:1").current_dir(&dir));
+    let mut console = Job::start(crosstap("console --config cluster --listen 127.0.0.1:0").current_dir(&dir));
+    let began = Instant::now();
+    while !console.has_printed("The console is at") {
+        assert!(console.is_running() && began.elapsed() < LIMIT, "{}", console.process.output());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    console.terminate();
+    console.succeeds();
 }
