@@ -1,7 +1,9 @@
 # H2: a node that crashed over and over kept its shards
 
-**How it showed.** A node was restarted every 1.5 s, and records were 56 s late. The script depends on how fast a process starts: where that
-takes over 0.5 s the node is fenced for silence, and it passes without a fix. The fault test keeps the node away for only 0.6 s.
+**How it showed.** A node was restarted every 1.5 s, and records were 56 s late. It needs lives that are long enough to boot and
+report, but too short to commit. On a later, faster machine the script passed without a fix, with ten timings: the node committed in some
+lives, or was fenced for another symptom. The simulator hits that window with a slow disk, and has late records without the fix. In the fault test,
+only `half-crash-loop-leader` fails without it, and only because the node keeps its shards.
 
 **Cause.** Each process reported in time, and each boot took the shards back. Every symptom came from the node's own reports, which a restart
 wipes. A leader that restarted quickly also took its office back.

@@ -74,8 +74,10 @@ fn a_node_that_reaches_few_others_holds_nothing_up() {
 
 #[test]
 fn a_node_that_crashes_over_and_over_holds_nothing_up() {
-    for life_ms in [100, 400, 2000] {
+    for life_ms in [100, 800, 2000] {
         play(|world, node| {
+            // The middle life is long enough to boot and report, but not to commit.
+            world.hosts[node].disk.delay_us = 900 * MILLISECOND;
             while world.now_us < END_US {
                 world.kill(node);
                 // A leader that restarts waits for an election.
