@@ -18,3 +18,11 @@ A fuzzer with malformed traffic hid packets in gaps. In 3 of 86,122 seeds a reco
 `ambiguous`. In one, nothing else differed. In two, with a `resume-window` of 4 s, the gap had changed a partial connection's state, so
 that a packet long after it began a first piece instead of a later one. With evictions, one of 8,690 seeds did
 the like, for a SYN at the very end of a 30-day `idle-timeout`; it was not traced. Marking those needs a memory of every partial connection that has closed.
+
+## A tap was given up on early after two restarts
+Simulator seed 832106 gave a tap up after 23 s of silence, with a `max-lag` of 30 s. A node restarted after an outage and heard no tap. It
+committed a wait from where its shards stood, which was long before the tap fell silent. After the next restart, that outage counted as the tap's lag.
+
+A node now commits where a tap stands only as far as it knows: from when it first missed the tap, and not at all if it has heard no tap since
+it woke. The next node's wait then begins afresh. Committing only the first of these failed, since a deaf node's present is its shards' position.
+`restarts::an_outage_before_a_wait_…` in `tools/sim` has the case.

@@ -31,6 +31,8 @@ mod reference;
 mod repeats;
 #[cfg(test)]
 mod replacing;
+#[cfg(test)]
+mod restarts;
 mod scenario;
 mod settings;
 mod silence;

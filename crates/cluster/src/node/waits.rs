@@ -57,7 +57,7 @@ impl Node {
         }
         for (tap, reach_us) in wait.behind {
             // Another shard may have been committed later.
-            let from_us = reach_us.max(self.cx.cluster.highest_position_us());
+            let from_us = if reach_us == 0 { 0 } else { reach_us.max(self.cx.cluster.highest_position_us()) };
             self.lags.resume_wait(self.cx.now, tap, from_us..wait.present_us);
         }
     }
@@ -148,7 +148,9 @@ impl Node {
                 }
                 reach_us == slowest_us && has_lost_time(reach_us)
             };
-            (report.behind, report.reach_us) = (reaches_us.filter(is_behind).collect(), Some(slowest_us));
+            let stand = |(id, reach_us)| (id, self.lags.stand_us(id, reach_us, now));
+            report.behind = reaches_us.filter(is_behind).map(stand).collect();
+            report.reach_us = Some(slowest_us);
         }
         Some(report)
     }

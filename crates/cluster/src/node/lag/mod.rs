@@ -208,10 +208,22 @@ impl LagTracker {
         lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE_US && lag.heard_at >= self.awake_since + SILENT_US;
     }
 
-    /// Takes up a wait that a shard has committed: from where `tap` stood, until the present of that commit.
+    /// What to commit of where a tap stands that lets the shards go to `reach_us`. Zero if that is unknown: one that
+    /// this node has never heard may have been far ahead of the shards when the last node stopped.
+    pub fn stand_us(&self, tap: TapId, reach_us: u64, now: SteadyTime) -> u64 {
+        let lag = &self.taps[usize::from(tap)];
+        if lag.watermark.is_some() || lag.awaited_from_us.is_some() {
+            return reach_us;
+        }
+        let missed = self.present_us(now).zip(lag.missed_since).filter(|_| self.is_present_fresh);
+        missed.map_or(0, |(present_us, since)| reach_us.max(present_us.saturating_sub(now - since)))
+    }
+
+    /// Takes up a wait that a shard has committed: from where `tap` stood, unless that is zero, until the present of
+    /// that commit.
     pub fn resume_wait(&mut self, now: SteadyTime, tap: TapId, waited_us: Range<u64>) {
         let from_us = &mut self.taps[usize::from(tap)].awaited_from_us;
-        *from_us = Some(waited_us.start).max(*from_us);
+        *from_us = Some(waited_us.start).filter(|&start_us| start_us > 0).max(*from_us);
         if self.present_us(now) < Some(waited_us.end) {
             self.present = Some(Observation { capture_us: waited_us.end, at: now });
         }
