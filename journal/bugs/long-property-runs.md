@@ -1,4 +1,4 @@
-# What long runs of the tracker's property tests found
+# What long runs of the property tests and the simulator found
 
 ## A record depended on the time of day
 Seed 538 of `booking::no_record_depends_on_where_the_lines_fall` gave a later piece a `server_rtt_us` that was null when all
@@ -26,3 +26,8 @@ committed a wait from where its shards stood, which was long before the tap fell
 A node now commits where a tap stands only as far as it knows: from when it first missed the tap, and not at all if it has heard no tap since
 it woke. The next node's wait then begins afresh. Committing only the first of these failed, since a deaf node's present is its shards' position.
 `restarts::an_outage_before_a_wait_…` in `tools/sim` has the case.
+
+## Open: a lone node with a wrong clock understates its worst delay
+Seeds 3830371 and 3830553 fail as `UncountedLateness`. In both, the only node's clock is an hour off and its links are cut for some seconds.
+`status` gives a worst delay of 9.9 and 8.9 s, which is 0.12 and 0.84 s below the checker's bound. No record is late. It has not been traced.
+`a_lone_node_with_a_wrong_clock_…` in `tools/sim` is expected to fail.

@@ -90,3 +90,10 @@ fn a_seed_replays_exactly() {
     let scenario = Scenario::from_seed(7);
     assert_eq!(run(&scenario, false).unwrap(), run(&scenario, false).unwrap());
 }
+
+/// The only node's clock is an hour off, and its links are cut for seconds. Seed 3830371 fails alike.
+#[test]
+#[should_panic(expected = "UncountedLateness")]
+fn a_lone_node_with_a_wrong_clock_reports_its_worst_delay_in_full() {
+    check([3_830_553].into_iter());
+}
