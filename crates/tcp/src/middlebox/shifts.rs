@@ -230,6 +230,12 @@ impl Shifts {
             && any(|numbering| numbering.is_acknowledged)
             && !any(|numbering| numbering.has_syn_ack && numbering.is_acknowledged);
         full.halves[self.server.other() as usize].seen.set(SeenFlags::ASSUMED_SHIFT, is_assumed);
+        // The server's segments from two sides are then told from their copies by that guess alone.
+        let mut shown = self.views.iter().filter(|view| view.sender == self.server && view.is_settled);
+        if is_assumed && shown.next().is_some_and(|first| shown.any(|view| view.numbering != first.numbering))
+        {
+            full.mark_ambiguous();
+        }
         // With each direction tapped on its own side, a proxy cannot be told from a firewall.
         if self.in_handshake && (self.proxied || is_assumed) {
             full.rtt = Default::default();

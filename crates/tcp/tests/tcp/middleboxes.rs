@@ -3,6 +3,8 @@
 use crosstap_packet::{Marks, Side, TapId};
 use crosstap_record::{Direction, Ending, Handshake, Record};
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use rand::{Rng, seq::IndexedRandom};
 
 use crate::random::seeds;
@@ -283,8 +285,18 @@ fn timestamps_that_a_firewall_shifts_between_the_taps_add_no_packets() {
 
 #[test]
 fn whatever_the_taps_miss_a_shift_invents_nothing_in_a_whole_record() {
+    assert!(whole_records_behind_a_shift(seeds()) * 10 > seeds().count() * 8);
+}
+
+#[test]
+fn a_shift_invents_no_bytes_if_both_syn_acks_and_one_sides_first_acks_are_missed() {
+    assert_eq!(whole_records_behind_a_shift([(165_317, StdRng::seed_from_u64(165_317))].into_iter()), 0);
+}
+
+/// Checks each, and counts them.
+fn whole_records_behind_a_shift(seeds: impl Iterator<Item = (u64, StdRng)>) -> usize {
     let mut unmarked = 0;
-    for (seed, mut rng) in seeds() {
+    for (seed, mut rng) in seeds {
         let (near, layout) = (download(rng.random()), *LAYOUTS.choose(&mut rng).unwrap());
         let (far_tap, shift) = (*[A, B, B].choose(&mut rng).unwrap(), rng.random_range(1 << 25..0xfe00_0000));
         let offset_ms = *CLOCK_OFFSETS_MS.choose(&mut rng).unwrap();
@@ -311,5 +323,5 @@ fn whatever_the_taps_miss_a_shift_invents_nothing_in_a_whole_record() {
             unmarked += 1;
         }
     }
-    assert!(unmarked * 10 > seeds().count() * 8);
+    unmarked
 }
