@@ -26,9 +26,11 @@ impl Node {
         let committed_us = cluster.lowest_position_us();
         let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed_us));
         let sent_us = taps().filter_map(|(id, tap)| tap.until_us.or(self.lags.of(id).watermark_us()));
+        let is_live = taps().any(|(_, tap)| tap.is_live());
         let sight = Sight {
             committed_us,
-            present_us: self.lags.present_us(now).filter(|_| taps().any(|(_, tap)| tap.is_live())),
+            is_live,
+            present_us: self.lags.present_us(now).filter(|_| is_live),
             sent_us: sent_us.max().unwrap_or(0),
             cycle_us: cluster.layout.step_us + self.tuning.commit_interval_us,
             evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,
@@ -41,7 +43,9 @@ impl Node {
 /// What a node knows of the cluster at one moment.
 struct Sight<'a> {
     committed_us: u64,
-    /// In capture time, if a live tap is open.
+    /// Whether a live tap is open.
+    is_live: bool,
+    /// In capture time, if one is and has been heard.
     present_us: Option<u64>,
     /// The furthest that any tap has sent.
     sent_us: u64,
@@ -58,6 +62,8 @@ pub(super) struct OutcomeWatch {
     committed_us: u64,
     /// When commits last moved, or had nothing to do.
     moved_at: Option<SteadyTime>,
+    /// When no live tap was last seen open. Commits stand still without one, so no live packet has waited longer.
+    not_live_at: Option<SteadyTime>,
     commits_trail_us: Option<u64>,
     /// When each file of the outbox was first seen there.
     files: BTreeMap<ObjectId, SteadyTime>,
@@ -93,9 +99,11 @@ impl OutcomeWatch {
         let has_moved = std::mem::replace(&mut self.committed_us, sight.committed_us) != sight.committed_us;
         let is_idle = sight.present_us.is_none() && sight.sent_us <= sight.committed_us;
         let moved_at = *self.moved_at.insert(self.moved_at.filter(|_| !has_moved && !is_idle).unwrap_or(now));
+        self.not_live_at = if sight.is_live { self.not_live_at } else { Some(now) };
+        let live_for_us = self.not_live_at.map_or(u64::MAX, |at| now - at);
         // Recorded traffic has no present, and neither has a position before the first commit.
         let trail_us = match sight.present_us.filter(|_| sight.committed_us > 0) {
-            Some(present_us) => present_us.saturating_sub(sight.committed_us),
+            Some(present_us) => present_us.saturating_sub(sight.committed_us).min(live_for_us),
             None => now - moved_at,
         };
         self.commits_trail_us = (trail_us > PATIENCE_US.max(sight.cycle_us + SLACK_US)).then_some(trail_us);
@@ -151,6 +159,7 @@ mod tests {
             };
             let sight = Sight {
                 committed_us: state.committed * SECOND,
+                is_live: state.present.is_some(),
                 present_us: state.present.map(|present| present * SECOND),
                 sent_us: state.sent * SECOND,
                 cycle_us: 4 * SECOND,
@@ -187,6 +196,19 @@ mod tests {
         assert_eq!(troubled(|s| Second { committed: 96 + s / 2, ..live(s) }), Vec::from_iter(13..60));
         let recorded = |s| Second { committed: if s < 40 { 5 } else { s }, sent: 99, ..Second::default() };
         assert_eq!(troubled(recorded), Vec::from_iter(11..40));
+    }
+
+    #[test]
+    fn taps_that_start_after_an_idle_time_get_as_long_for_their_first_commit_as_for_any() {
+        let committing_from = |from: u64| {
+            troubled(|s| match s {
+                ..20 => Second { committed: 5, ..Second::default() },
+                _ if s < from => Second { committed: 5, ..live(s) },
+                _ => live(s),
+            })
+        };
+        assert_eq!(committing_from(24), []);
+        assert_eq!(committing_from(40), Vec::from_iter(30..40));
     }
 
     #[test]
