@@ -35,7 +35,9 @@ pub fn has_pieces(dir: &Path) -> io::Result<bool> {
 }
 
 /// Notes that the directory is that of the cluster with this marker, or fails if it holds another's state.
-pub async fn claim(dir: &Path, marker: &str) -> anyhow::Result<()> {
+///
+/// Earlier releases noted no owner. `fits` says whether the stored connections were sharded under this cluster's key.
+pub async fn claim(dir: &Path, marker: &str, fits: impl FnOnce() -> Option<bool>) -> anyhow::Result<()> {
     let owner = match fs::read_to_string(dir.join(OWNER_FILE)) {
         Err(error) if error.kind() == ErrorKind::NotFound => None,
         owner => Some(owner?).filter(|owner| owner.starts_with(MARKER_PREFIX)),
@@ -44,18 +46,16 @@ pub async fn claim(dir: &Path, marker: &str) -> anyhow::Result<()> {
         return Ok(());
     }
     if has_pieces(dir)? || dir.join("raft/raft.log").try_exists()? {
-        let owners = match owner {
-            Some(owner) => vec![owner],
-            None => markers_in_last_sink(dir).await,
+        let is_own = match owner.map(|_| false).or_else(fits) {
+            None => is_own_by_sink(dir, marker).await,
+            known => known,
         };
-        if owners.is_empty() {
-            // That can be told at a later start.
-            return Ok(());
-        }
+        // That may be told at a later start.
+        let Some(is_own) = is_own else { return Ok(()) };
         ensure!(
-            owners.iter().any(|owner| owner == marker),
-            "it holds the state of a cluster with other credentials; start this node with that cluster's \
-             configuration, or on an empty directory, which leaves all records in the sink"
+            is_own,
+            "it holds the state of a cluster with other credentials or shards; start this node with that \
+             cluster's configuration, or on an empty directory, which leaves all records in the sink"
         );
     }
     let unfinished = dir.join(OWNER_FILE).with_extension("new");
@@ -65,13 +65,14 @@ pub async fn claim(dir: &Path, marker: &str) -> anyhow::Result<()> {
     Ok(File::open(dir)?.sync_all()?)
 }
 
-/// Earlier releases noted only where they had found their marker.
-async fn markers_in_last_sink(dir: &Path) -> Vec<String> {
-    let Some(sink) = remembered_sink(dir) else { return Vec::new() };
+/// Goes by the markers in the sink where the node last found its own. `init` may have added a newer cluster's.
+async fn is_own_by_sink(dir: &Path, marker: &str) -> Option<bool> {
+    let sink = remembered_sink(dir)?;
     let listed = tokio::time::timeout(SINK_TIMEOUT, off_thread(move || names(&sink))).await;
-    let mut names = listed.ok().and_then(Result::ok).unwrap_or_default();
+    let mut names = listed.ok()?.ok()?;
     names.retain(|name| name.starts_with(MARKER_PREFIX) && !name.ends_with(".tmp"));
-    names
+    let is_marked = names.iter().any(|name| name == marker);
+    (names.len() == 1 || !(is_marked || names.is_empty())).then_some(is_marked)
 }
 
 fn names(dir: &Path) -> io::Result<Vec<String>> {
@@ -91,12 +92,12 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let dir = dir.path();
             lock(dir).unwrap();
-            claim(dir, OTHER).await.unwrap();
-            claim(dir, OWN).await.unwrap();
+            claim(dir, OTHER, || None).await.unwrap();
+            claim(dir, OWN, || None).await.unwrap();
             fs::create_dir(dir.join("raft")).unwrap();
             fs::write(dir.join(state), "").unwrap();
-            assert!(claim(dir, OTHER).await.unwrap_err().to_string().contains("other credentials"));
-            claim(dir, OWN).await.unwrap();
+            assert!(claim(dir, OTHER, || None).await.unwrap_err().to_string().contains("other credentials"));
+            claim(dir, OWN, || None).await.unwrap();
         }
     }
 
@@ -107,12 +108,28 @@ mod tests {
         lock(dir).unwrap();
         fs::write(dir.join("pieces/0.bundle"), "").unwrap();
         fs::write(dir.join("sink"), sink.path().to_str().unwrap()).unwrap();
-        claim(dir, OTHER).await.expect("the sink is away");
+        claim(dir, OTHER, || None).await.expect("the sink is away");
 
         fs::write(sink.path().join(OWN), "").unwrap();
-        assert!(claim(dir, OTHER).await.is_err());
-        claim(dir, OWN).await.unwrap();
+        assert!(claim(dir, OTHER, || None).await.is_err());
+        claim(dir, OWN, || None).await.unwrap();
         drop(sink);
-        assert!(claim(dir, OTHER).await.is_err());
+        assert!(claim(dir, OTHER, || None).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_sink_with_two_markers_gives_a_directory_to_neither_and_its_connections_outrank_the_sink() {
+        let (dir, sink) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let dir = dir.path();
+        lock(dir).unwrap();
+        fs::write(dir.join("pieces/0.bundle"), "").unwrap();
+        fs::write(dir.join("sink"), sink.path().to_str().unwrap()).unwrap();
+        [OWN, OTHER].iter().for_each(|marker| fs::write(sink.path().join(marker), "").unwrap());
+        claim(dir, OTHER, || None).await.unwrap();
+        assert!(claim(dir, OTHER, || Some(false)).await.is_err());
+
+        fs::remove_file(sink.path().join(OWN)).unwrap();
+        claim(dir, OWN, || Some(true)).await.unwrap();
+        assert!(claim(dir, OTHER, || None).await.is_err());
     }
 }

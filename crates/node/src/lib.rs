@@ -36,7 +36,7 @@ use copies::Peers;
 use crosstap_cluster::node::Node;
 use crosstap_cluster::settings::Tuning;
 use crosstap_cluster::state::StoredState;
-use crosstap_cluster::worker::Worker;
+use crosstap_cluster::worker::{Worker, is_sharded_under};
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Founding, Machine};
 use crosstap_export::PrefixGroups;
@@ -56,6 +56,9 @@ use sink::NodeSink;
 use store::Store;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
+
+/// How many deltas are read to tell whose an earlier release's data directory is.
+const DELTAS_SAMPLED: usize = 256;
 
 pub struct NodeOptions {
     pub config: Config,
@@ -78,8 +81,6 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let tls = Tls::new(&credentials)?;
     let in_data_dir = || format!("cannot use the data directory {}", data_dir.display());
     let _lock = data_dir::lock(data_dir).with_context(in_data_dir)?;
-    let marker = crosstap_export::layout::marker_name(&credentials.hash_key());
-    data_dir::claim(data_dir, &marker).await.with_context(in_data_dir)?;
     let tuning = setup::tuning(&options)?;
     crosstap_memory::limit_spare_memory(tuning.memory_bytes).context("cannot watch the memory in use")?;
     let sink = NodeSink::open(&config.sink, name, credentials.hash_key(), data_dir)?;
@@ -92,8 +93,12 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         to_node.input(input)
     })
     .with_context(in_data_dir)?;
+    let genesis = setup::genesis(config);
+    let marker = crosstap_export::layout::marker_name(&credentials.hash_key());
+    let fits = || is_sharded_under(credentials.hash_key(), &genesis, store.deltas().take(DELTAS_SAMPLED));
+    data_dir::claim(data_dir, &marker, fits).await.with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
-    let replica = Replica(StoredState::V2(Arc::new(setup::genesis(config))));
+    let replica = Replica(StoredState::V2(Arc::new(genesis)));
     let new_sink = NewSink { address: config.sink.clone(), marker, data_dir: data_dir.clone() };
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),

@@ -1,5 +1,6 @@
 //! The objects on this node's disk. Every call blocks.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
@@ -9,9 +10,10 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use crosstap_cluster::node::{Input, PackId};
 use crosstap_cluster::object::Object;
-use crosstap_protocol::ids::{CommitId, Content, ObjectId, ObjectKey};
+use crosstap_protocol::ids::{CommitId, Content, ObjectId, ObjectKey, ShardId};
 use rustix::io::Errno;
 
 use crate::direct_io;
@@ -120,6 +122,21 @@ impl Store {
         places.into_iter().find_map(|(key, place)| self.read_place(key, place).ok()?)
     }
 
+    /// Reads the deltas one by one, the largest first.
+    pub fn deltas(&self) -> impl Iterator<Item = (ShardId, Bytes)> {
+        let mut deltas = Vec::new();
+        for (&key, places) in self.places().iter() {
+            deltas.extend(places.iter().filter_map(|&place| match place.content {
+                Content::Delta(shard) => Some((shard, key, place)),
+                Content::File(_) => None,
+            }));
+        }
+        deltas.sort_by_key(|(.., place)| Reverse(place.len));
+        deltas
+            .into_iter()
+            .filter_map(|(shard, key, place)| Some((shard, self.read_place(key, place).ok()??.bytes)))
+    }
+
     /// Reads back the chosen objects. It returns only once each has proved intact or damaged.
     pub fn scrub(&self, is_chosen: impl Fn((PackId, ObjectId)) -> bool) {
         let mut keys: Vec<_> = self.places().keys().copied().collect();
@@ -211,7 +228,7 @@ fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
 mod tests {
     use std::sync::mpsc;
 
-    use crosstap_protocol::ids::{NodeId, ShardId};
+    use crosstap_protocol::ids::NodeId;
 
     use super::*;
 

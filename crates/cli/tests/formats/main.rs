@@ -14,7 +14,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use harness::{Job, LIMIT, crosstap, printed_counter, succeed};
+use harness::{Job, LIMIT, crosstap, fail_with, printed_counter, succeed};
 use tempfile::TempDir;
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
@@ -177,6 +177,21 @@ fn the_configuration_and_credentials_pass_the_check() {
     for samples in RELEASED.map(Samples::copy) {
         let text = succeed(&mut samples.command("check cluster"));
         assert!(text.contains("20s") && text.contains("2 groups") && text.contains("8 of 8"), "{text}");
+    }
+}
+
+#[test]
+fn a_data_directory_is_refused_under_other_credentials_whatever_its_sink_shows() {
+    for samples in RELEASED.map(Samples::copy) {
+        let port = crosstap_local::reserve_port().unwrap();
+        let address = port.local_addr().unwrap();
+        succeed(
+            &mut samples.command(&format!("init new --shards 6 --sink cluster/records --node n1={address}")),
+        );
+        // As with a sink in S3.
+        _ = std::fs::remove_file(samples.0.path().join("cluster/data/n1/sink"));
+        let node = "node --config new --name n1 --data cluster/data/n1 --memory 256MiB";
+        fail_with(&mut samples.command(node), "other credentials");
     }
 }
 

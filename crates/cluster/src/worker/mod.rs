@@ -3,6 +3,7 @@
 mod counters;
 mod coverage;
 mod io;
+mod ownership;
 mod ration;
 mod shard;
 mod table_budget;
@@ -20,6 +21,7 @@ use crosstap_export::layout::minute_of;
 use crosstap_export::{Exporter, Labels};
 
 pub use io::{Cut, Done, Failure, Job, Outcome, Progress, ShardCut, ShardState};
+pub use ownership::is_sharded_under;
 pub use ration::Ration;
 use shard::Shard;
 use table_budget::TableBudget;

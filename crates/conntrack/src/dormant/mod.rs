@@ -57,7 +57,7 @@ pub(crate) struct Recall {
 }
 
 impl Dormant {
-    fn tables(&self) -> [&DormantTable; 3] {
+    pub fn tables(&self) -> [&DormantTable; 3] {
         [&self.established, &self.attempts, &self.strays]
     }
 

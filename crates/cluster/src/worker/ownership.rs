@@ -1,0 +1,41 @@
+//! Whether stored connections were sharded under a given key.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use crosstap_protocol::ids::ShardId;
+use crosstap_slice::Sharding;
+
+use super::shard::Shard;
+use crate::state::{ClusterState, ShardMode};
+
+/// Under another key, all of so many connections would be in their shards once in 2^32 times at most.
+const PROOF: usize = 32;
+
+/// Whether the connections in `deltas` are in the shards that `hash_key` gives them. `None` if they are too few to tell.
+pub fn is_sharded_under(
+    hash_key: [u8; 16],
+    cluster: &ClusterState,
+    deltas: impl Iterator<Item = (ShardId, Bytes)>,
+) -> Option<bool> {
+    let sharding = Sharding::new(hash_key, cluster.layout.shards);
+    let mut fitting = BTreeSet::new();
+    for (id, delta) in deltas {
+        let schedule = cluster.settings.schedule.clone();
+        let Ok(shard) = Shard::load(cluster.layout, schedule, hash_key, 0, &[delta], ShardMode::Running)
+        else {
+            continue;
+        };
+        for key in shard.tracker.some_keys() {
+            if sharding.shard_of(&key) != id.0 {
+                return Some(false);
+            }
+            fitting.insert(key);
+            if fitting.len() == PROOF {
+                // One shard has them all under any key.
+                return (cluster.layout.shards > 1).then_some(true);
+            }
+        }
+    }
+    None
+}
