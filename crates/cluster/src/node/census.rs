@@ -17,6 +17,8 @@ use crosstap_timing::SteadyTime;
 pub(crate) struct Census<'a> {
     cluster: &'a ClusterState,
     reports: BTreeMap<NodeId, &'a Report>,
+    /// Whether every tap has ended, so that no delta will be replaced.
+    is_idle: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -46,7 +48,9 @@ impl Arrivals {
 impl<'a> Census<'a> {
     pub fn new(cluster: &'a ClusterState, report_of: impl Fn(NodeId) -> Option<&'a Report>) -> Census<'a> {
         let reports = cluster.nodes().filter_map(|(node, _)| Some((node, report_of(node)?)));
-        Census { cluster, reports: reports.collect() }
+        let lowest_us = cluster.lowest_position_us();
+        let is_idle = !cluster.taps.is_empty() && cluster.taps.iter().all(|tap| tap.is_over(lowest_us));
+        Census { cluster, reports: reports.collect(), is_idle }
     }
 
     /// The objects with fewer confirmed copies than they should have.
@@ -60,12 +64,12 @@ impl<'a> Census<'a> {
         object.holders.iter().all(|&node| matches!(self.copy(object, node), Holding::Missing | Holding::Down))
     }
 
-    /// Whether its owner cannot load it, and no other node could.
+    /// Whether no node could load it, and its owner either has to or has no traffic that would replace the lost deltas.
     pub fn is_shard_lost(&self, id: ShardId) -> bool {
         let shard = self.cluster.shard(id);
         let Some(report) = shard.owner.and_then(|owner| self.reports.get(&owner)) else { return false };
         report.undecodable_shards.binary_search(&id).is_ok()
-            || (report.unreadable_shards.binary_search(&id).is_ok()
+            || ((self.is_idle || report.unreadable_shards.binary_search(&id).is_ok())
                 && shard.chain.iter().any(|delta| self.is_lost(&delta.object)))
     }
 
@@ -188,6 +192,7 @@ mod tests {
     use super::*;
     use crate::copy_rule::tests::cluster;
     use crate::state::Delta;
+    use crosstap_protocol::admin::TapSpec;
     use crosstap_protocol::ids::{CommitId, Content, ObjectId};
     use crosstap_protocol::status::Membership;
 
@@ -286,6 +291,20 @@ mod tests {
         assert_eq!(case.census().refusal_reason(&abandon), None);
 
         // It is fenced, but running.
+        case.reports[0] = Some(Report::default());
+        assert!(case.census().refusal_reason(&abandon).is_some());
+    }
+
+    #[test]
+    fn a_loaded_shard_without_copies_can_be_abandoned_once_no_traffic_will_replace_them() {
+        let abandon = Admin::Abandon { shards: vec![(ShardId(0), 0)], files: Vec::new() };
+        let mut case = Case::new("abc");
+        case.cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "t".into(), site: "a".into() }]));
+        case.stop(0);
+        case.stop(1);
+        assert!(case.census().refusal_reason(&abandon).is_some());
+        Arc::make_mut(&mut case.cluster.taps)[0].until_us = Some(0);
+        assert_eq!(case.census().refusal_reason(&abandon), None);
         case.reports[0] = Some(Report::default());
         assert!(case.census().refusal_reason(&abandon).is_some());
     }

@@ -6,7 +6,6 @@ use super::deadlines::Lateness;
 use crate::state::{ShardMode, Tap};
 use crosstap_conntrack::Period;
 use crosstap_protocol::admin::{Admin, MaxLag};
-use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::status::{
     NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus, Totals,
 };
@@ -91,9 +90,9 @@ impl Node {
                 all_refused: self.refusals.are_total(id as u16, now),
             }
         });
-        let (lost_shards, unfetched_shards): (Vec<ShardId>, Vec<ShardId>) = reports()
-            .flat_map(|report| &report.unreadable_shards)
-            .partition(|&&shard| census.is_shard_lost(shard));
+        let lost_shards = cluster.shards().map(|(id, _)| id).filter(|&id| census.is_shard_lost(id));
+        let unfetched_shards =
+            reports().flat_map(|report| &report.unreadable_shards).filter(|&&id| !census.is_shard_lost(id));
         let lost_files = cluster.outbox().map(|file| &file.object).filter(|file| census.is_lost(file));
         let served =
             cluster.shards().all(|(_, shard)| shard.owner.is_some_and(|node| cluster.member(node).up));
@@ -138,7 +137,6 @@ impl Node {
             outbox_bytes: cluster.outbox().map(|file| file.object.len).sum(),
             pieces_short_of_copies: census.short_of_copies(),
             unreadable_shards: lost_shards
-                .into_iter()
                 .map(|shard| (shard, cluster.shard(shard).assigned_version))
                 .collect(),
             unreadable_files: lost_files.map(|file| file.id).collect(),
@@ -146,7 +144,7 @@ impl Node {
             nodes: nodes.collect(),
             taps: taps.collect(),
             outcomes: self.outcomes.outcomes(now),
-            unfetched_shards: unfetched_shards.len(),
+            unfetched_shards: unfetched_shards.count(),
             may_restart: restart_obstacle.is_none(),
             restart_obstacle,
         }
