@@ -16,6 +16,9 @@ and `status`, draining, `retire-node` and `abandon` all ask it. Two windows need
 
 The go-ahead is a line of its own, `restart`. It is also withheld while a voter is down, and with fewer than three voters (H11).
 
+The first version could keep dead nodes in an idle cluster for good. A shard that was loaded on a third node still named their deltas, so
+`retire-node` refused, and `abandon` found nothing to give up. Once all taps have ended, such a shard counts as lost too.
+
 **Cost.** `crosstap status` takes up to 0.3 s longer, and 1 s just after a node has died. Each node compares its disk with the state once a second.
 
 **Tests.** `tools/sim/src/replacing.rs`, the tests in `crates/cluster/src/node/census.rs`, and the fault test's `disks-in-turn`.

@@ -10,12 +10,19 @@
 
 A flag for founding anew was rejected: left in a unit file, it would switch the check off for good.
 
-An earlier release's directory names no cluster. It is refused if the sink that it last used has only other markers, and adopted if that has this
-cluster's. Otherwise it runs, and is judged at a later start.
+An earlier release's directory names no cluster, but its connections do: each lies in the shard that the cluster's secret key gives it. The node
+reads its largest deltas, refuses at the first misplaced connection, and adopts the directory after 32 that fit. With fewer it goes by the markers
+in the sink that it last used. If those do not tell either, it runs, and is judged at a later start. State without connections does not depend on the key.
 
-**What cannot be told.** A mount point that was already bare at `init` looks like a directory made for the sink. An earlier release's directory
-whose sink is in S3, or is gone, shows no owner.
+**Failed attempts.** The markers alone did not cover S3, and `init` on the old sink added the new cluster's, which then got the directories.
+The founder also replaced `init`'s marker, which it cannot do to another user's in a sticky directory.
+
+**Still open.** `init` marks no empty mount point that `/etc/fstab` lists. One that is bare at `init` and is mounted by hand or by a mount unit
+is taken for the sink: it is an empty directory on the host's disk, exactly like one that was made for the records. Refusing both would stop every first start after
+`mkdir` and `init`. The packaged unit waits for the mounts of `/srv/crosstap`, and nodes on other hosts do not confirm such a sink.
+The expected failure is `init_marks_no_directory_that_is_to_be_mounted_by_hand`.
 
 **Cost.** A first start needs its sink. One whose sink is an empty local directory that `init` did not see needs a `touch`.
 
-**Tests.** `crates/cli/tests/cluster/founding.rs`, those in `crates/node/src/data_dir.rs`, and `a_stale_object_does_not_hide_a_newer_one_with_its_id`.
+**Tests.** `crates/cli/tests/cluster/founding.rs`, those in `crates/node/src/data_dir.rs` and `founding.rs`,
+`a_data_directory_is_refused_under_other_credentials_whatever_its_sink_shows`, and `a_stale_object_does_not_hide_a_newer_one_with_its_id`.

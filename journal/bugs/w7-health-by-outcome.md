@@ -14,4 +14,7 @@ spool is only a warning.
 **What was turned down.** Measuring commits against the wall clock fails every replay of old traffic. Asking only whether commits move
 passes a cluster that creeps, and asking whether the outbox shrinks passes a sink that takes some files and never the others.
 
+The first version failed for a moment whenever live taps started after an idle time, which it counted as delay. Commits now trail by
+no more than a live tap has been open.
+
 **Tests.** `outcomes::tests` with a given clock, and `data_health_fails_while_files_wait_or_nothing_commits_and_passes_again`.

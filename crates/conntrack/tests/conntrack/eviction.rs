@@ -6,7 +6,7 @@ use crosstap_packet::Packet;
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use rand::prelude::*;
 
-use crate::drive::{Plan, Shard, end_of, sightings_in};
+use crate::drive::{Plan, Shard, end_of, sightings_in, steps};
 use crate::traffic::{self, Endpoints, at_one_tap};
 use crate::{DEFAULTS, IDLE_US, MS, SECOND, START_US, model, seeds};
 
@@ -33,6 +33,38 @@ fn every_packet_is_in_one_record_and_whole_records_are_right() {
         }
     }
     assert!(evicted > 1000 && whole > 1000, "{evicted} evicted, {whole} whole");
+}
+
+#[test]
+fn a_whole_delta_remembers_what_was_evicted() {
+    let mut marked = 0;
+    for seed in seeds(20) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let sightings = traffic::random(rng, 600);
+        let mut shard = Shard::new();
+        shard.set_budget(rng.random_range(12_000..60_000));
+        for (step, sightings) in steps(&sightings, 100 * MS) {
+            shard.analyse(step.clone(), sightings);
+            shard.commit(step.end);
+            if rng.random_bool(0.3) {
+                let mut delta = Vec::new();
+                shard.tracker.take_whole_delta(&mut delta);
+                shard.deltas = [(step.end, delta)].into();
+                shard.fail_over();
+            }
+        }
+        let end_us = end_of(&sightings) + SECOND;
+        let (records, complete) = (shard.finish(end_us), model::records(&sightings, end_us));
+        assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
+        for record in records {
+            marked += usize::from(record.partial_reasons.contains(PartialReason::AfterEviction));
+            assert!(
+                !record.partial_reasons.is_empty() || complete.contains(&record),
+                "seed {seed}: {record:?}"
+            );
+        }
+    }
+    assert!(marked > 100, "{marked} marked");
 }
 
 #[test]
