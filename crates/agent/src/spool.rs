@@ -110,7 +110,7 @@ impl Spool {
             }
         }
         // A file that was removed takes its room on the disk for as long as it is open.
-        self.open.retain(|_, file| file.is_in_place());
+        self.open.retain(|_, file| file.is_untouched());
         let has_shrunk = |&failed_bytes: &u64| self.used_bytes().is_ok_and(|bytes| bytes < failed_bytes);
         self.failed_at_bytes = self.failed_at_bytes.filter(|bytes| !has_shrunk(bytes));
         SpoolState { full: self.failed_at_bytes.is_some(), unspooled: self.unspooled }
@@ -129,22 +129,25 @@ impl Spool {
     }
 
     fn append(&mut self, kind: Kind, batch: &Batch) -> anyhow::Result<()> {
-        self.open.retain(|_, file| file.is_in_place());
+        self.open.retain(|_, file| file.is_untouched());
         let bytes = batch.slices.iter().map(|slice| slice.bytes.len() as u64).sum();
         if self.room_bytes < bytes || !self.open.contains_key(&kind) {
             prepare(&self.dir)?;
             self.room_bytes = self.limit_bytes.saturating_sub(self.used_bytes()?);
             anyhow::ensure!(self.room_bytes >= bytes, "the spool has reached --spool-size");
         }
-        let added_bytes = if let Some(file) = self.open.get_mut(&kind) {
-            let before_bytes = file.bytes();
-            file.append(batch)?;
+        let added_bytes = if let Some(file) = self.open.get_mut(&kind)
+            && let before_bytes = file.bytes()
+            && file.append(batch)?
+        {
             file.bytes() - before_bytes
         } else {
-            let path = self.dir.join(format!("{}.{}.{}.spool", self.tap, wall_us(), kind.as_str()));
-            let file = self.open.entry(kind).or_insert(SpoolFile::create(path, self.step_us, batch)?);
+            let name = format!("{}.{}.{}.spool", self.tap, wall_us(), kind.as_str());
+            let file = SpoolFile::create(&self.dir, &name, self.step_us, batch)?;
             tracing::warn!(tap = self.tap, "keeping {} packets in {}", kind.as_str(), file.path.display());
-            file.bytes()
+            let bytes = file.bytes();
+            self.open.insert(kind, file);
+            bytes
         };
         self.room_bytes = self.room_bytes.saturating_sub(added_bytes);
         Ok(())
@@ -224,6 +227,18 @@ mod tests {
         spool.keep(slice(4000));
         fs::remove_file(emptied).unwrap();
         assert_eq!(entries(dir.path()), [1]);
+    }
+
+    #[test]
+    fn packets_that_come_while_a_file_is_moved_to_another_disk_are_kept() {
+        let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut spool = Spool::new(dir.path(), "a", 1000, 1 << 20);
+        (0..2).for_each(|step| spool.keep(slice(step * 1000)));
+        let moved = files(dir.path()).remove(0);
+        fs::copy(&moved, elsewhere.path().join("kept")).unwrap();
+        (2..5).for_each(|step| spool.keep(slice(step * 1000)));
+        fs::remove_file(moved).unwrap();
+        assert_eq!([entries(elsewhere.path()), entries(dir.path())].concat(), [2, 3]);
     }
 
     #[test]

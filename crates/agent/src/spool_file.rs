@@ -1,51 +1,71 @@
-//! One open spool file, which others may move away and whose disk may fill up.
+//! One open spool file, which others may copy or move away and whose disk may fill up.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use crosstap_slice::{Batch, SpoolWriter};
+
+use crate::open_watch::OpenWatch;
 
 pub struct SpoolFile {
     pub path: PathBuf,
     writer: SpoolWriter<File>,
     /// Where its last whole entry ends.
     whole_bytes: u64,
+    /// Whoever opens the file may be copying it in order to remove it. So it takes no more then, nor without a watch.
+    watch: Option<OpenWatch>,
 }
 
 impl SpoolFile {
-    /// Makes a file with its first entry, or none at all.
-    pub fn create(path: PathBuf, step_us: u64, first: &Batch) -> io::Result<SpoolFile> {
-        let file = OpenOptions::new().append(true).create_new(true).mode(0o600).open(&path)?;
-        let filled = SpoolWriter::new(file, step_us).and_then(|writer| {
-            let mut file = SpoolFile { path: path.clone(), writer, whole_bytes: 0 };
-            file.append(first).map(|()| file)
-        });
-        filled.inspect_err(|_| _ = fs::remove_file(&path))
+    /// Makes a file with its first entry, or none at all. It is hidden until then.
+    pub fn create(dir: &Path, name: &str, step_us: u64, first: &Batch) -> io::Result<SpoolFile> {
+        let (file, hidden) = tempfile::Builder::new().append(true).tempfile_in(dir)?.into_parts();
+        let watch = OpenWatch::new(&hidden)
+            .inspect_err(|error| {
+                tracing::warn!("cannot watch {name} with inotify, so it takes one batch: {error}")
+            })
+            .ok();
+        let mut writer = SpoolWriter::new(file, step_us)?;
+        writer.append(first)?;
+        writer.get_mut().sync_data()?;
+        let (path, whole_bytes) = (dir.join(name), writer.get_mut().metadata()?.len());
+        hidden.persist_noclobber(&path)?;
+        Ok(SpoolFile { path, writer, whole_bytes, watch })
     }
 
-    /// Adds an entry and syncs it, or leaves the file as it was.
-    pub fn append(&mut self, batch: &Batch) -> io::Result<()> {
-        let appended = self.writer.append(batch);
-        let file = self.writer.get_mut();
-        match appended.and_then(|_| file.sync_data()).and_then(|()| file.metadata()) {
-            Ok(metadata) => self.whole_bytes = metadata.len(),
-            Err(error) => return file.set_len(self.whole_bytes).and(Err(error)),
+    /// Adds an entry and syncs it, or leaves the file as it was. Returns false if the entry needs another file,
+    /// because a reader has come meanwhile and may have missed it.
+    pub fn append(&mut self, batch: &Batch) -> io::Result<bool> {
+        let appended = self.writer.append(batch).and_then(|bytes| {
+            let is_kept = self.is_unopened();
+            if is_kept {
+                self.writer.get_mut().sync_data()?;
+                self.whole_bytes += bytes;
+            }
+            Ok(is_kept)
+        });
+        if !matches!(appended, Ok(true)) {
+            self.writer.get_mut().set_len(self.whole_bytes)?;
         }
-        Ok(())
+        appended
+    }
+
+    fn is_unopened(&self) -> bool {
+        self.watch.as_ref().is_some_and(OpenWatch::is_unopened)
     }
 
     pub fn bytes(&self) -> u64 {
         self.whole_bytes
     }
 
-    /// Whether its name still leads to it, and it is as the last whole entry left it.
-    pub fn is_in_place(&mut self) -> bool {
+    /// Whether its name still leads to it, nobody has opened it, and it is as the last whole entry left it.
+    pub fn is_untouched(&mut self) -> bool {
         let marks = |metadata: fs::Metadata| (metadata.dev(), metadata.ino(), metadata.len());
         let [named, open] =
             [self.path.metadata(), self.writer.get_mut().metadata()].map(|m| m.ok().map(marks));
-        named == open && named.is_some_and(|(.., bytes)| bytes == self.whole_bytes)
+        self.is_unopened() && named == open && named.is_some_and(|(.., bytes)| bytes == self.whole_bytes)
     }
 }
 
@@ -61,6 +81,15 @@ mod tests {
         Batch { from_us: 0, to_us: 1000, lossy: true, slices }
     }
 
+    #[test]
+    fn an_entry_that_a_reader_may_have_missed_is_taken_back() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut file = SpoolFile::create(dir.path(), "spool", 1000, &batch(10)).unwrap();
+        let copy = fs::read(&file.path).unwrap();
+        assert!(!file.append(&batch(10)).unwrap());
+        assert_eq!(fs::read(&file.path).unwrap(), copy);
+    }
+
     /// A limit on the size of files stands for a full disk. It is far above what the process's other tests write.
     #[test]
     fn a_write_that_fails_leaves_no_empty_file_and_no_torn_entry() {
@@ -70,9 +99,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("spool");
         setrlimit(Resource::Fsize, Rlimit { current: Some(LIMIT_BYTES as u64), ..limit }).unwrap();
-        let is_refused =
-            SpoolFile::create(path.clone(), 1000, &batch(LIMIT_BYTES)).is_err() && !path.exists();
-        let mut file = SpoolFile::create(path.clone(), 1000, &batch(10)).unwrap();
+        let is_refused = SpoolFile::create(dir.path(), "spool", 1000, &batch(LIMIT_BYTES)).is_err()
+            && dir.path().read_dir().unwrap().count() == 0;
+        let mut file = SpoolFile::create(dir.path(), "spool", 1000, &batch(10)).unwrap();
         let appended = [LIMIT_BYTES, 10].map(|bytes| file.append(&batch(bytes)).is_ok());
         setrlimit(Resource::Fsize, limit).unwrap();
         assert!(is_refused && appended == [false, true]);
