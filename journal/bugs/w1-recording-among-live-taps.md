@@ -12,6 +12,8 @@ even with `--live`, the name of a tap whose agent is running. An interrupted rec
 
 **Cost.** A cluster that has had live taps takes recordings only once those are retired.
 
-**Not covered.** Without `admin.pem`, `replay --live` is a live agent like any other, and takes its taps over.
+**A second look.** That check needed `admin.pem`, and an agent that was heard at that moment. Otherwise `replay --live` still took the tap over and finished it. A replay's
+feed id now begins with a mark of 24 bits, and the nodes refuse it a tap whose unfinished live feed has none. A field in the cluster state would have needed a migration. A replay
+can still take over from a replay, but not from one of an earlier release. It can also still feed and finish a tap that no agent has ever fed.
 
 **Tests.** `a_recording_is_turned_away_from_a_live_cluster_…` with real processes, two in `state/tests.rs`, and the simulator's `Mixed` check on every seed.

@@ -1,4 +1,4 @@
-//! The names by which nodes refer to each other, to shards and to what they store.
+//! The names by which nodes refer to each other, to shards, to feeds and to what they store.
 
 use std::fmt;
 
@@ -73,4 +73,22 @@ pub enum Content {
     Delta(ShardId),
     /// Earlier releases had 16 bits here. Postcard stores both alike.
     File(u32),
+}
+
+/// The id of a live feed has these first 24 bits if it is a replay. So the cluster state knows a replay by its id.
+const REPLAY_MARK: u64 = 0x7e_91a7;
+const REPLAY_MARK_SHIFT: u32 = 40;
+
+/// The id of a feed that no other agent can resume.
+pub fn new_feed(random: u64, is_replay: bool) -> u64 {
+    if is_replay {
+        REPLAY_MARK << REPLAY_MARK_SHIFT | random >> (u64::BITS - REPLAY_MARK_SHIFT)
+    } else {
+        random ^ u64::from(self::is_replay(random)) << REPLAY_MARK_SHIFT
+    }
+}
+
+/// Whether a live feed plays traffic that has an end, and does not watch a link.
+pub fn is_replay(feed: u64) -> bool {
+    feed >> REPLAY_MARK_SHIFT == REPLAY_MARK
 }

@@ -13,6 +13,7 @@ use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
+use crosstap_protocol::ids::new_feed;
 use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
 use crosstap_timing::SECOND;
 pub use playback::{Faults, FrameSink, Pace};
@@ -102,7 +103,12 @@ impl Source {
     }
 
     fn new(resumable_feed: Option<u64>, kind: Kind) -> Source {
-        Source { resumable_feed, random_feed: rand::random(), kind }
+        Source { resumable_feed, random_feed: new_feed(rand::random(), false), kind }
+    }
+
+    /// Marks it as one that may not take a tap over from a live agent.
+    pub fn into_replay(self) -> Source {
+        Source { random_feed: new_feed(self.random_feed, true), ..self }
     }
 
     /// Equal for two sources only if they make the same batches.

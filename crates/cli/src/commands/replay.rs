@@ -84,7 +84,7 @@ impl Args {
                 self.lag.iter().rfind(|(name, _)| *name == tap.name).map_or(Duration::ZERO, |(_, lag)| *lag);
             let faults = Faults { lag, stalls_us: windows(&self.stall), outages_us: windows(&self.outage) };
             let source = if self.live {
-                Source::as_if_live(recording, pace, faults)
+                Source::as_if_live(recording, pace, faults).into_replay()
             } else {
                 Source::recorded(recording, None, faults)
             };

@@ -8,6 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use crosstap_agent::history::{self, Event};
+use crosstap_config::Identity;
 use crosstap_export::Labels;
 use crosstap_protocol::status::TapState;
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -160,7 +161,16 @@ fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
     for command in ["tap --name a --read a.pcap", "replay a.pcap", "replay b.pcap", "replay --live a.pcap"] {
         fail_with(&mut rig.command(command), "use `crosstap analyze`");
     }
+    // A tap's host has no key with which to ask first.
+    let (key, away) = (rig.cluster.config.credentials_path(&Identity::Admin), rig.dir.path().join("admin"));
+    std::fs::rename(&key, &away).unwrap();
+    fail_with(&mut rig.command("replay --live a.pcap"), "belongs to a live agent");
+    std::fs::rename(away, key).unwrap();
+    assert!(live.is_running());
+
+    drop(live);
+    rig.cluster.wait_for("miss its tap", LIMIT, |status| status.taps[0].state != TapState::Live).unwrap();
+    fail_with(&mut rig.command("replay --live a.pcap"), "belongs to a live agent");
     let status = rig.cluster.wait_for("answer", LIMIT, |_| true).unwrap();
     assert_eq!(status.taps.iter().map(|tap| tap.feed).collect::<Vec<_>>(), before);
-    assert!(live.is_running());
 }

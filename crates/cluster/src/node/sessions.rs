@@ -9,7 +9,7 @@ use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
 use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
-use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::ids::{ShardId, is_replay};
 use crosstap_protocol::messages::{
     Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap,
 };
@@ -225,6 +225,7 @@ impl TapSession {
         self.waiting = change.and(Some(waiting));
         if let Some(change) = change
             && (is_current || hello.live || !cluster.has_live_tap())
+            && !would_end_an_agent(tap, hello)
             && cx.now >= waiting.next_proposal
             && (review.leads || has_waited)
         {
@@ -286,9 +287,17 @@ fn rejection(
             Some("is retired; bring it back with `crosstap admin add-tap`")
         }
         Some(_) if is_fenced => Some("has been taken over by a later agent"),
+        Some(tap) if surely_current && would_end_an_agent(tap, hello) => Some(
+            "belongs to a live agent, and a replay would end it; use `crosstap analyze`, or retire the tap first",
+        ),
         Some(tap) if goes_on && is_current && surely_current && !tap.can_resume(cluster.layout) => Some(
             "ended earlier when this input was last fed, and cannot go on; use `crosstap analyze` for it",
         ),
         _ => None,
     }
+}
+
+/// A replay finishes its tap. After that no gap would show that the tap's link goes unwatched.
+fn would_end_an_agent(tap: &Tap, hello: Hello) -> bool {
+    hello.live && is_replay(hello.feed) && tap.is_live() && tap.feed.is_some_and(|feed| !is_replay(feed.id))
 }
