@@ -195,6 +195,7 @@ async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {
     let loss =
         format!("the open connections of {} shards, and {} unpublished files", shards.len(), files.len());
     if shards.is_empty() && files.is_empty() {
+        ensure!(status.leader.is_some(), "there is no leader to say what is lost, so nothing was abandoned");
         ensure!(
             status.unfetched_shards == 0,
             "a running node may have the state of the {} shards that are not loaded, so nothing was abandoned",

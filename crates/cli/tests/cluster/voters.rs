@@ -89,3 +89,11 @@ fn the_only_voter_moves_to_another_address() {
         assert!(began.elapsed() < LIMIT, "the cluster kept the old address");
     }
 }
+
+#[test]
+fn abandon_without_a_leader_does_not_say_that_all_is_readable() {
+    let mut rig = Rig::start(3, &["a"], Duration::from_secs(2));
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
+    rig.cluster.wait_for("lose its leader", LIMIT, |status| status.leader.is_none()).unwrap();
+    fail_with(&mut rig.command("admin abandon --lose-data"), "there is no leader");
+}
