@@ -11,7 +11,9 @@ use crate::input::{HEAD_FRAMES, Input};
 const UNUSUAL: u64 = 4;
 
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.
-pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces) -> bool {
+///
+/// If their counters say that `later` is the next, a silence alone is not enough.
+pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces, is_next: bool) -> bool {
     let (mut after, mut before, mut packet) = (Flows::default(), Flows::default(), Parsed::default());
     let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, 0);
     let later_capture = later.look_at_frames(interfaces, |frame| {
@@ -53,5 +55,5 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
     }
     let is_steady = before.improbable_silence_us().is_some_and(|improbable_us| silence_us > improbable_us);
     // One connection in a few may skip bytes that the network has just lost.
-    (skipped > 0 && 2 * skipped >= carried_on) || (is_unusual && (unexplained || is_steady))
+    (skipped > 0 && 2 * skipped >= carried_on) || (is_unusual && (unexplained || (is_steady && !is_next)))
 }

@@ -128,6 +128,14 @@ pub fn skips(paths: &[&Path]) -> Vec<bool> {
     skips
 }
 
+/// For each of a tap's files, in time order: whether a counter in the names says that it is the next after the one before.
+pub fn follows(paths: &[&Path]) -> Vec<bool> {
+    let counters = counters(paths).filter(|_| is_one_run(paths)).unwrap_or_default();
+    (0..paths.len())
+        .map(|at| (1..counters.len()).contains(&at) && counters[at] == counters[at - 1] + 1)
+        .collect()
+}
+
 /// Whether one run of `tcpdump -C` or `dumpcap -b` has named these files.
 pub fn is_one_run(paths: &[&Path]) -> bool {
     paths.iter().all(|path| path.parent() == paths[0].parent() && path.extension().is_some())

@@ -39,6 +39,8 @@ pub struct Reader {
     next: usize,
     /// By file: a counter in the names shows that one is missing before it.
     skips: Vec<bool>,
+    /// By file: such a counter shows that none is.
+    follows: Vec<bool>,
     has_fault: bool,
     restart_is_known: bool,
     has_ended: bool,
@@ -89,6 +91,7 @@ impl Reader {
             current: 0,
             next: 0,
             skips: names::skips(&paths),
+            follows: names::follows(&paths),
             has_fault: false,
             restart_is_known: restarting.is_some(),
             has_ended: false,
@@ -240,7 +243,12 @@ impl Reader {
             silence_us > UNUSUAL * usual_us
         } else {
             silence_us > (usual_us / 2).min(PAUSE_US)
-                && missing_file::is_missing_between(previous, file, &self.tap.interfaces)
+                && missing_file::is_missing_between(
+                    previous,
+                    file,
+                    &self.tap.interfaces,
+                    self.follows[self.next - 1],
+                )
         }
     }
 
@@ -291,13 +299,16 @@ impl Reader {
             End::Early => Some(clock.last_us()),
             _ if let Some(from_us) = clock.unfinished_gap_us() => Some(from_us),
             End::Quiet => None,
-            End::CutOff => Some(clock.last_us() + self.tap.margin_us),
+            End::CutOff => Some(clock.last_us() + STOPPED_TOGETHER_US),
             End::Unseen if !self.tail.is_abrupt() => None,
             End::Abrupt | End::Unseen => Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us)),
         };
         each(Event::End { missing_from_us, is_broken: self.has_fault });
     }
 }
+
+/// One signal does not stop two captures at the same instant. A gap would mark all of their last `idle-timeout`.
+const STOPPED_TOGETHER_US: u64 = 100_000;
 
 const RESTARTS: &str = "it goes back over time that it has covered, as captures do that are joined out of \
     order or from different taps. Give them as separate files";
