@@ -3,11 +3,6 @@
 use std::process::Command;
 
 use anyhow::{Context, ensure};
-use rustix::process::{Pid, Signal, kill_process};
-
-pub fn send(id: u32, signal: Signal) -> anyhow::Result<()> {
-    Ok(kill_process(Pid::from_raw(id.try_into()?).context("no process has the id 0")?, signal)?)
-}
 
 /// Runs a command to its end, which must be a success.
 pub fn run(command: &mut Command) -> anyhow::Result<()> {

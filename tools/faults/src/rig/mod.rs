@@ -2,6 +2,7 @@
 
 pub mod command;
 pub mod network;
+pub mod pause;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -21,6 +22,7 @@ use crosstap_testkit::S3Server;
 use crosstap_timing::SECOND;
 use crosstap_traffic::{Profile, Traffic};
 use network::{Network, TAPS};
+use pause::Pause;
 use tokio::runtime::Runtime;
 
 use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line};
@@ -242,6 +244,12 @@ impl Rig {
 
     pub fn process(&mut self, name: &str) -> &mut Process {
         self.processes.get_mut(name).expect("scenarios name only what they have launched")
+    }
+
+    pub fn pause(&mut self, name: &str) -> anyhow::Result<Pause> {
+        let process = self.process(name);
+        process.check()?;
+        Pause::begin(process.pid().with_context(|| format!("{process} is not running"))?)
     }
 
     pub fn nodes(&self) -> Vec<String> {

@@ -11,13 +11,13 @@ use crosstap_config::FILE_NAME;
 use crosstap_local::Process;
 use crosstap_protocol::status::Status;
 use crosstap_timing::SECOND;
-use rustix::process::Signal;
 
 use super::nodes::{kill, kill_all_and, kill_now};
 use super::{FAULT_AT, Role, await_return, pick};
 use crate::evidence::Note;
-use crate::rig::command::{run, send};
+use crate::rig::command::run;
 use crate::rig::network::TAPS;
+use crate::rig::pause::Pause;
 use crate::rig::{Rig, TAP};
 
 /// Holds up every `fdatasync` for 25 s. Nodes sync their own files that way, and the sink's with `fsync`.
@@ -90,9 +90,9 @@ pub fn rolled_back_in_power_cut(rig: &mut Rig) -> anyhow::Result<()> {
 fn back_up_leader(rig: &mut Rig) -> anyhow::Result<String> {
     rig.at(FAULT_AT - 10);
     let node = pick(rig, Role::Leader)?;
-    rig.process(&node).signal(Signal::STOP)?;
+    let pause = rig.pause(&node)?;
     run(Command::new("cp").arg("-a").arg(rig.data_dir(&node)).arg(rig.dir.join("backup")))?;
-    rig.process(&node).signal(Signal::CONT).map(|()| node)
+    pause.end().map(|()| node)
 }
 
 fn restore(rig: &Rig, node: &str) -> anyhow::Result<()> {
@@ -174,11 +174,11 @@ pub fn sink_outage(rig: &mut Rig, dying: Option<Role>) -> anyhow::Result<()> {
     let server = rig.s3.as_ref().context("the sink is not on S3")?.process_id();
     rig.at(FAULT_AT);
     let from_us = rig.fault("pause the S3 server for 25 s")?;
-    send(server, Signal::STOP)?;
+    let pause = Pause::begin(server)?;
     rig.at(FAULT_AT + 12);
     dying.map(|role| kill_now(rig, role)).transpose()?;
     rig.at(FAULT_AT + 25);
-    send(server, Signal::CONT)?;
+    pause.end()?;
     rig.note(Note::Outage { from_us, until_us: wall_us() })
 }
 

@@ -49,9 +49,9 @@ pub fn pause(rig: &mut Rig, role: Role, seconds: u64) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let node = pick(rig, role)?;
     rig.failure(&format!("pause {node} ({role:?}) for {seconds} s"))?;
-    rig.process(&node).signal(Signal::STOP)?;
+    let pause = rig.pause(&node)?;
     std::thread::sleep(Duration::from_secs(seconds));
-    rig.process(&node).signal(Signal::CONT)?;
+    pause.end()?;
     await_return(rig, &node)
 }
 

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use rustix::process::Signal;
-
 use super::nodes::kill_now;
 use super::partitions::{Cut, cut_now};
 use super::{FAULT_AT, Role, await_return, pick};
@@ -30,9 +28,9 @@ pub fn play(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
             1 => {
                 let node = pick(rig, role)?;
                 rig.failure(&format!("pause {node} ({role:?})"))?;
-                rig.process(&node).signal(Signal::STOP)?;
+                let pause = rig.pause(&node)?;
                 down();
-                rig.process(&node).signal(Signal::CONT).map(|()| node)?
+                pause.end().map(|()| node)?
             }
             kind => {
                 let node = cut_now(rig, role, [Cut::Everything, Cut::Inbound, Cut::Taps][kind as usize - 2])?;

@@ -7,7 +7,6 @@ use crosstap_agent::wall_us;
 use crosstap_protocol::status::Status;
 use crosstap_timing::SECOND;
 use crosstap_traffic::Traffic;
-use rustix::process::Signal;
 
 use super::{FAULT_AT, Role, pick};
 use crate::evidence::Note;
@@ -24,9 +23,9 @@ pub fn late_and_leader_dies(rig: &mut Rig) -> anyhow::Result<()> {
 pub fn stall(rig: &mut Rig, seconds: u64) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let from_us = rig.fault(&format!("pause a tap for {seconds} s"))?;
-    rig.process(TAP).signal(Signal::STOP)?;
+    let pause = rig.pause(TAP)?;
     rig.at(FAULT_AT + seconds);
-    rig.process(TAP).signal(Signal::CONT)?;
+    pause.end()?;
     rig.note_silent(from_us)
 }
 
@@ -34,7 +33,7 @@ pub fn stall(rig: &mut Rig, seconds: u64) -> anyhow::Result<()> {
 pub fn stall_through_restart(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let from_us = rig.fault("pause a tap for 50 s")?;
-    rig.process(TAP).signal(Signal::STOP)?;
+    let pause = rig.pause(TAP)?;
     rig.at(FAULT_AT + 14);
     let killed_us = rig.fault("kill all nodes, and start them at once")?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
@@ -44,7 +43,7 @@ pub fn stall_through_restart(rig: &mut Rig) -> anyhow::Result<()> {
     let waited = Duration::from_micros(wall_us() - from_us);
     ensure!(waited < rig.config.max_lag + Duration::from_secs(2), "the tap was waited for {waited:.1?}");
     rig.at(FAULT_AT + 50);
-    rig.process(TAP).signal(Signal::CONT)?;
+    pause.end()?;
     rig.note_silent(from_us)
 }
 
@@ -52,9 +51,9 @@ pub fn stall_through_restart(rig: &mut Rig) -> anyhow::Result<()> {
 pub fn hiccup(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     rig.fault("pause a tap for 3 s")?;
-    rig.process(TAP).signal(Signal::STOP)?;
+    let pause = rig.pause(TAP)?;
     rig.at(FAULT_AT + 3);
-    rig.process(TAP).signal(Signal::CONT)
+    pause.end()
 }
 
 /// It is further behind than `max-lag` throughout.
@@ -67,13 +66,13 @@ pub fn too_late(rig: &mut Rig) -> anyhow::Result<()> {
 pub fn replace(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let from_us = rig.fault("pause a tap's agent for 4 s, and start another")?;
-    rig.process(TAP).signal(Signal::STOP)?;
+    let pause = rig.pause(TAP)?;
     rig.at(FAULT_AT + 1);
     rig.launch_taps("successor", &rig.last_tap(), ON_TIME)?;
     note_down(rig, from_us)?;
     rig.at(FAULT_AT + 4);
+    pause.end()?;
     let first = rig.process(TAP);
-    first.signal(Signal::CONT)?;
     let is_fenced = first.wait(Duration::from_secs(20))?.is_some_and(|status| !status.success());
     ensure!(is_fenced, "the first agent was not turned away: {}", first.last_line());
     Ok(())
