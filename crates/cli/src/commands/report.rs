@@ -3,8 +3,12 @@
 use crosstap_report::text::Format;
 use crosstap_report::{By, Kind, Query, report};
 use crosstap_sink::Sink;
+use tokio::runtime::{Builder, Runtime};
 
 use crate::output;
+
+/// Tokio starts a thread whenever none is idle, so on a busy machine it ends up with hundreds. Each keeps over 1 MiB.
+const READING_THREADS: usize = 32;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -19,8 +23,15 @@ pub struct Args {
     format: Format,
 }
 
-#[tokio::main]
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(args: Args) -> anyhow::Result<()> {
+    runtime()?.block_on(answer(args))
+}
+
+fn runtime() -> std::io::Result<Runtime> {
+    Builder::new_multi_thread().max_blocking_threads(READING_THREADS).enable_all().build()
+}
+
+async fn answer(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
     let table = report(&sink, args.kind, &args.query).await?;
     table.print(std::io::stdout().lock(), args.format, output::screen_width())?;
@@ -37,4 +48,25 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::sync::{Arc, RwLock};
+
+    use super::*;
+
+    #[test]
+    fn reads_that_are_slow_to_end_start_no_more_threads() {
+        let (runtime, gate) = (runtime().unwrap(), Arc::new(RwLock::new(())));
+        let closed = gate.write().unwrap();
+        let reads = Vec::from_iter((0..400).map(|_| {
+            let gate = gate.clone();
+            runtime.spawn_blocking(move || gate.read().map(|_| std::thread::current().id()).unwrap())
+        }));
+        drop(closed);
+        let threads: HashSet<_> = reads.into_iter().map(|read| runtime.block_on(read).unwrap()).collect();
+        assert!(threads.len() <= READING_THREADS, "{} threads", threads.len());
+    }
 }
