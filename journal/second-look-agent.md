@@ -14,6 +14,8 @@ An independent review reran the reproductions with real processes, and tried wha
 | S3, T3 | 140 taps in one process and three nodes on loopback: all killed, one alone for 13 s, one frozen for 20 s. | No link met a limit. All 145,770 packets were counted. T3 was not provoked again. |
 | files | Captures that stop 0.95 s apart, and a rotation that changes file in a pause. | Each is fixed in part: [the first](bugs/captures-that-stop-apart.md), [the second](bugs/rotation-in-a-pause.md). |
 
+63 generated sets of 2 to 12 complete captures have as many partial records as before these fixes.
+
 With two of three voters gone, `abandon` said that everything had a readable copy, and exited with 0. Only a leader knows that, and the command now fails and says so.
 
 While a node waits to join, it closes each link at once, and an agent logs ten lines a second about it. That was left as it is.
