@@ -14,5 +14,8 @@ that interrupts steady traffic.
 
 108 generated sets of 2 to 60 complete captures, with a million records in all, had as many partial records as before.
 
+That missed a false mark. When a route moved to another tap, and that one dropped a single last segment, the old tap was said to end early, and all 240
+records of a lab capture were partial. A direction that another tap takes over is no evidence now.
+
 ## Tests
-In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…`, `clocks::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.
+In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…`, `gaps::a_route_change_is_no_gap_though_…`, `clocks::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.

@@ -123,7 +123,8 @@ impl AlignedSamples<'_> {
         let end_us = self.time_us(tap, last_us);
         if flows.directions.iter().any(|(id, own)| !own.closed && is_answered_unseen(id)) {
             End::Early
-        } else if busy.iter().any(|(id, _)| is_answered_after(id, end_us)) || self.leaves_orphans(tap, end_us)
+        } else if busy.iter().any(|(id, own)| is_answered_after(id, end_us) && !is_rerouted(id, own))
+            || self.leaves_orphans(tap, end_us)
         {
             End::CutOff
         } else if busy.iter().filter(|(id, _)| is_cut_off(id)).count() >= BUSY_DIRECTIONS

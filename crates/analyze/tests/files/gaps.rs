@@ -54,6 +54,15 @@ fn a_route_change_is_no_gap() {
 }
 
 #[test]
+fn a_route_change_is_no_gap_though_the_new_tap_misses_a_last_segment() {
+    let (acks, data) = split(&download(40_000, 0, 100, 100_000));
+    // The capture ends before the close, and lacks the segment that is acknowledged last.
+    let (acks, data) = (&acks[..92], &data[..90]);
+    let files = [("a", pcap(acks)), ("b", pcap(&data[..40])), ("c", pcap(&data[40..]))];
+    assert_eq!(Folder::of(&files).run("a b c").partial(), [false]);
+}
+
+#[test]
 fn a_missing_file_is_a_gap_whatever_the_names() {
     let frames = &generated("carrier,taps=1,pps=1k,duration=90s")[0];
     let (early, late) = (pcap(&during(frames, 0..40)), pcap(&during(frames, 45..90)));
