@@ -27,7 +27,9 @@ The guide's smallest row needs 288MiB, not 256. A node whose budget is far too s
 
 ## Still open
 The tables shrink after a large step has arrived, so the first one can pass the budget. And they give up seven eighths at most, so a batch of
-over about three quarters of the budget passes it for good. The cure is credit for parts of a step. Neither case was run.
+over about three quarters of the budget passes it for good. The cure is credit for parts of a step: a tap would send some shards' slices, and
+the node analyse and free them before it asks for more. That changes the protocol and the commit cycle, and was not built.
 
 ## Test
 `tables_give_way_to_a_step_that_outgrows_the_memory_for_slices_and_get_it_back` in `crates/cluster`.
+`the_step_that_a_node_waits_for_is_sent_only_as_far_as_its_credit_reaches` in `crates/protocol` shows the cause of what is open, and is expected to fail.

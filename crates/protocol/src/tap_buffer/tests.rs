@@ -316,3 +316,33 @@ fn a_slow_or_stalled_cluster_does_not_show_as_lag() {
     let lags_s = [worst_lag_s(1, 2, 99), worst_lag_s(1, 99, 99), worst_lag_s(1, 99, 6)];
     assert!(lags_s.iter().all(|&lag_s| lag_s <= 4), "{lags_s:?}");
 }
+
+/// See journal/bugs/r3-batch-beyond-the-budget.md.
+#[test]
+#[should_panic(expected = "the node is sent more than it has memory for")]
+fn the_step_that_a_node_waits_for_is_sent_only_as_far_as_its_credit_reaches() {
+    const MIB: usize = 1 << 20;
+    let hello = Hello { feed: 1, live: true, shards: 64, step_us: SECOND };
+    let node = NodeAddress { name: "n".into(), address: String::new() };
+    let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
+    let bytes = Bytes::from(vec![0; MIB]);
+    let slices = (0..64).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
+    buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+    buffer.handle_connected(0);
+    buffer.handle_message(0, welcome(false));
+    let ack =
+        |id| ShardAck { shard: ShardId(id), assigned_version: 1, committed_us: 0, refused: Spans::default() };
+    buffer.handle_message(0, ToTap::ShardAcks((0..64).map(ack).collect()));
+    buffer.handle_message(
+        0,
+        ToTap::Credit(Credit { analysed_us: 0, share_bytes: 4 << 20, received_messages: 0 }),
+    );
+
+    let parts = sent(&mut buffer, 0).into_iter().flat_map(|message| match message {
+        ToNode::Data(data) => data.parts,
+        _ => Vec::new(),
+    });
+    let sent_mib = parts.map(|part| part.slice.len()).sum::<usize>() / MIB;
+    assert!(sent_mib > 0, "the node cannot go on");
+    assert!(sent_mib <= 16, "the node is sent more than it has memory for: {sent_mib} MiB for a credit of 4");
+}
