@@ -63,8 +63,10 @@ What is left is no effect of speed, and giving more back would not cure it:
 
 - **A loss between taps is booked as one after the last tap,** or the reverse, once or twice in a case. The rules for dead links were rewritten after 0209a84. The single connections were not traced.
 - **One segment of 1,220 bytes** behind a mirror passes for a copy. That connection's retransmissions have the same headers as their originals, 28 ms later.
-- **Late mirrors** have 148 of the 212 spoiled counts. One whole direction is doubled: [R5](bugs/r5-late-mirror-midway.md), which is open.
+- **Late mirrors** have 148 of the 212 spoiled counts. One whole direction is doubled: [R5](bugs/r5-late-mirror-midway.md).
 - **The route change** is made by cutting a tap's file in two. Since 185b11c, more files that end while they are busy count as missing time. Those records are partial, not wrong.
+
+An [independent review](second-look-tracker.md) has since mended the route change and most of R5.
 
 ## Not checked
 No fresh captures were made. `sprayed twice` has no scenario among the lab captures, so its row is empty. The fuzzers were not run on the changed codec.

@@ -1,17 +1,35 @@
-# R5: a late mirror is missed in a connection that is picked up midway (open)
+# R5: a late mirror was missed in a connection that is picked up midway
 
-## How it shows
-Generated traffic behind a mirror with copies up to 49 ms late has an error of 55,217 in `packets`, against 14 without the mirror. At 0209a84 it was 318,725.
-In the [review](../review-of-speed-work.md)'s three seeds, one direction that 0209a84 had right now has twice its packets, in a whole record.
+**Mostly fixed.** One case is open.
 
-## Cause
-Without a handshake, a late mirror is looked for in the copy of the direction's first packet, and of the one segment that is being timed. If a hole has been filled before that
-copy comes, it is taken for an overtaken original, and the copies after it for retransmissions. That is one way to miss it. In the direction above, a
-retransmission at a tap with a faster clock came first; it was not traced further.
+## How it showed
+Generated traffic behind a mirror with copies up to 49 ms late had an error of 55,217 in `packets`, against 14 without the mirror. At 0209a84 it was 318,725.
+Whole directions were doubled, in whole records.
 
-## Why it is open
-The headers do show the copies, by their old timestamps. But one old packet does not tell a copy from an original that was overtaken, so
-a cure has to remember several and take them back afterwards. That was not built.
+## Causes and fixes
+Without a handshake, a late mirror is found by the copy of the direction's first packet. Sorting the errors by direction showed why that copy was not believed.
 
-## Test
-`bursts::a_late_mirror_is_found_midway_though_a_hole_is_filled_before_its_first_copy` in `crates/tcp` is expected to fail.
+| cause | fix |
+|---|---|
+| Any reordering or filled hole made it pass for an overtaken original. | That guard is gone. It protected one segment, at the risk of all the others. |
+| In series, the direction's first ACK was not its only sighting. | Copies at other taps do not count against that. |
+| An older segment or a keep-alive had moved the stream's start. | In a connection's first 50 ms, any repeat with old headers will do. |
+| The first ACKs had SACK blocks, and the fast path took their copies. | Those go the general way, where an old timestamp or IP ID shows them, or a D-SACK that comes twice. |
+| Nothing told the copy from a retransmission that was asked for, or it was dropped. | Once 32 segments and three quarters of the bytes have come twice, with no newer headers, the mirror is believed. The record has `overflow`. |
+
+The error is now 1,710, and 1,843 on a seed to which nothing was tuned. One to three records in 16,000 are partial.
+
+## Wrong guesses
+- The cure was thought to need a memory of several packets. It needs no new state.
+- Old timestamps at a tap that trails another prove nothing. Believing them there took the error in `packets` on a leaky series from 32 to 173.
+- Bytes before the stream's start passed for seen, so an overtaken segment there became a copy. The rule for handovers had had that fault since 2c2e303.
+
+## Cost
+One more comparison in the fast path, not timed. An ACK that is reordered among a `midstream` direction's first can pass for a copy, and with it the duplicate ACKs of the next 50 ms.
+So can duplicate ACKs there from a sender whose timestamps tick every 4 or 10 ms. In the gate's cases without mirrors, one count of packets went wrong.
+
+## Still open
+A direction of bare ACKs has no bytes to show twice. If its first copy is dropped, or has SACK blocks and no timestamp, its packets count twice. Its loss counts are not affected.
+
+## Tests
+`bursts::a_late_mirror_…` and `bursts::an_overtaken_segment_…` in `crates/tcp`. `…_among_acknowledgements_though_its_first_copy_was_dropped` is expected to fail.

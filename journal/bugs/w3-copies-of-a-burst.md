@@ -11,7 +11,15 @@ for again until it shows one, so a tap without a mirror, or a mirror that has st
 
 **What was turned down.** Keeping every packet for 1 ms cures the first case, but not a first late copy after prompt ones.
 
-**Cost.** A mirrored direction's list is as long as the copies trail: up to 0.5 MB. Its stored form has two more fields, in format 3.
+**What that fix missed.** An independent review found two things.
+
+- A mirror that dropped its copies for 50 ms was not waited for again, and so could never show one that trails by 64 packets. The rest of the record counted twice, unmarked.
+  Now one forgotten packet at a time is kept as a scout. If its copy comes, the mirror is followed again, and the record has `overflow`. With neither IP IDs nor
+  timestamps, a scout is kept for only 1 ms, as a retransmission looks the same.
+- The long list was searched from end to end for each packet that brought no new bytes. So one connection of 200,000 such packets a second, each sent twice, took 4 to 10 s of
+  processor for each second, which is [S1](s1-flood-on-one-key.md) again. A list of over 256 packets now has an index, and that second takes 0.4 s.
+
+**Cost.** A mirrored direction's list is as long as the copies trail: up to 0.5 MB, and 0.8 MB for its index. Its stored form has three more fields, in format 3.
 A mirror that stops while over 16,384 packets pass in 50 ms marks the record, since that looks like late copies.
 
-**Tests.** The three on mirrors in `tcp`'s `bounds.rs`.
+**Tests.** Those on mirrors in `tcp`'s `bounds.rs`, and `work::a_packet_is_compared_with_few_…`.

@@ -192,6 +192,7 @@ impl HalfConnection {
             // A later piece knows its route, but its first packet picks the timing tap.
             && self.sightings > 0
             && !self.is_first_to_follow_syn(segment)
+            && !self.repeats_first_ack(segment)
             && (is_settled(SeenFlags::FIN | SeenFlags::DOUBTED_COPY)
                 || (is_settled(SeenFlags::empty()) && !self.passes_fin(segment) && !self.awaits_late_copy()))
     }
@@ -204,8 +205,15 @@ impl HalfConnection {
             && is_unremarkable(segment)
             && self.seen & (SeenFlags::POSITION | rare) == SeenFlags::POSITION
             && self.sightings > 0
+            && !self.repeats_first_ack(segment)
             && !self.passes_fin(segment)
             && (!peer.has(SeenFlags::POSITION) || peer.has_lately_sent(segment.ack()))
+    }
+
+    /// Picked up midway, that may be a late mirror's first copy.
+    #[inline(always)]
+    fn repeats_first_ack(&self, segment: &Segment) -> bool {
+        segment.ack() == self.first_ack && segment.span() == 0 && !self.has(SeenFlags::ANY_SYN)
     }
 
     #[inline(always)]

@@ -11,7 +11,7 @@ const RULES: Rules =
 
 thread_local!(static STEPS: Cell<usize> = const { Cell::new(0) });
 
-/// A round of a handshake was played back, or a stored hole was read.
+/// A round of a handshake was played back, a stored hole was read, or a mirror's recent packet was compared.
 pub fn count_step() {
     STEPS.set(STEPS.get() + 1);
 }
@@ -73,4 +73,17 @@ fn a_dormant_connection_has_its_holes_read_only_by_the_segment_that_resumes_it()
         assert_eq!(steps_of(|| pieces.place(0, &stray, &RULES)), 0);
     }
     assert_eq!(steps_of(|| pieces.place(0, &data(60_000_000, 80_010, 9_000), &RULES)), 4_000);
+}
+
+#[test]
+fn a_packet_is_compared_with_few_of_those_that_wait_for_their_copies() {
+    let mut pieces = Pieces::new(FlowKey::V4([1, 1, 1, 1, 0, 80, 2, 2, 2, 2, 9, 9]));
+    let repeat =
+        |time_us, ip_id| Segment { len: 500, ip_id, ..segment(time_us, Side::Low, Flags::ACK, 7, 9) };
+    // The first copy shows that the mirror is late.
+    [0, 500].into_iter().for_each(|time_us| pieces.place(0, &repeat(time_us, 1), &RULES));
+    let steps =
+        (1..5_000).map(|at| steps_of(|| pieces.place(0, &repeat(1_000 + u64::from(at), 1 + at), &RULES)));
+    let most = steps.max().unwrap();
+    assert!((256..=512).contains(&most), "{most} steps");
 }

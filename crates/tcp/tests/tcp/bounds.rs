@@ -128,6 +128,20 @@ fn a_mirrors_copies_may_trail_a_burst_by_any_number_of_packets() {
 }
 
 #[test]
+fn merged_copies_find_their_bytes_anywhere_in_a_long_list() {
+    for first_seq in [1_000, u32::MAX - 100_000] {
+        let segment =
+            |at: u32| client(0.01 * f64::from(at), "A", first_seq.wrapping_add(100 * at), 5_000, 100);
+        let sent = dressed((0..2_000).map(segment).collect(), Headers::Ids);
+        // The list waits at its front for the copies that were dropped.
+        let merged = sent[1_001..].chunks_exact(2).map(|pair| pair[0].with(|segment| segment.len = 200));
+        let copies = sent[..600].iter().copied().chain(merged).map(|copy| copy.later(30.0));
+        let c2s = record(&Vec::from_iter(sent.iter().copied().chain(copies))).c2s;
+        assert_eq!((c2s.bytes, c2s.retransmissions), (200_000, Some(0)), "{first_seq}");
+    }
+}
+
+#[test]
 fn more_packets_than_can_wait_for_their_copies_mark_the_record() {
     let (_, mut sightings) = mirrored_bursts(17_000, 2, Headers::Ids, |_| 20.0);
     sightings.retain(|sighting| sighting.ms() < 220.1);
@@ -144,6 +158,25 @@ fn a_mirror_that_drops_a_copy_or_has_stopped_copying_marks_nothing() {
     for sightings in [dropping, stopping] {
         let record = record(&sightings);
         assert_eq!((record.c2s.packets, is_overflowed(&record)), (packets, false));
+    }
+}
+
+#[test]
+fn a_mirror_that_is_back_after_a_run_of_dropped_copies_is_followed_or_marks_the_record() {
+    let kinds: [fn(f64, u32) -> Sighting; 2] = [data, |ms, at| ack(ms, at + 1)];
+    for (headers, kind) in [Headers::Ids, Headers::Timestamps].into_iter().flat_map(|h| kinds.map(|k| (h, k)))
+    {
+        // The copies trail by 100 packets, and the longer run outlasts the wait for them.
+        let stream = (0..4_000).map(|at| kind(100.0 + 0.1 * f64::from(at), at));
+        let sent = dressed(after_handshake(stream), headers);
+        for dropped in [70, 1_000] {
+            let copied = sent.iter().enumerate().filter(|(at, _)| !(500..500 + dropped).contains(at));
+            let copies = copied.map(|(_, sighting)| sighting.later(10.0));
+            let record = record(&Vec::from_iter(sent.iter().copied().chain(copies)));
+            let surplus = record.c2s.packets + record.s2c.packets - 4_003;
+            let is_excused = dropped == 1_000 && is_overflowed(&record) && surplus < 1_000;
+            assert!(is_excused || (surplus, is_overflowed(&record)) == (0, false), "{dropped}: {record:?}");
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Long rows of ordinary segments, behind mirrors and taps in series.
 
 use crosstap_packet::Marks;
-use crosstap_record::{Direction, Record};
+use crosstap_record::{Direction, PartialReason, Record};
 
 use crate::script::*;
 
@@ -127,12 +127,8 @@ fn late_originals_that_run_into_a_retransmission_on_a_new_route_are_no_copies() 
         sightings.extend((first..20).map(|index| data(60.0 + 0.1 * f64::from(index), index).at(C)));
         let retransmissions = 20 - first;
         let sent = u64::from(20 + retransmissions);
-        let found = [&sightings, &sightings].map(|all| record(all).c2s);
-        assert_eq!(
-            found.each_ref().map(counts),
-            [(2 + sent, 100 * sent, Some(retransmissions)); 2],
-            "from {first}"
-        );
+        let found = record(&sightings).c2s;
+        assert_eq!(counts(&found), (2 + sent, 100 * sent, Some(retransmissions)), "from {first}");
     }
 }
 
@@ -261,12 +257,80 @@ fn a_syns_late_copy_just_after_another_packet_does_not_hide_the_mirror_from_the_
     }
 }
 
+/// With a copy of each, 30 ms later.
+fn mirrored_late(sightings: &[Sighting]) -> Vec<Sighting> {
+    sightings.iter().flat_map(|sighting| [*sighting, sighting.later(30.0)]).collect()
+}
+
+#[test]
+fn a_late_mirror_is_found_midway_though_a_hole_is_filled_before_its_first_copy() {
+    for (hole, headers) in
+        [(1, Headers::Bare), (1, Headers::Timestamps), (0, Headers::Ids), (0, Headers::Timestamps)]
+    {
+        let flight = (0..10).filter(|&at| at != hole).map(|at| data(100.0 + 0.1 * f64::from(at), at));
+        let sent = dressed(flight.chain([data(120.0, hole)]).collect(), headers);
+        assert_eq!(
+            counts(&record(&mirrored_late(&sent)).c2s),
+            counts(&record(&sent).c2s),
+            "{hole} {headers:?}"
+        );
+    }
+}
+
+#[test]
+fn a_late_mirror_is_found_midway_among_acknowledgements() {
+    let sacking = |ms, end| ack(ms, 1).sacking(1_200, end, Marks::default());
+    let starts = [
+        vec![ack(0.0, 1)],
+        vec![ack(0.0, 1).sacking(1_000, 1_100, Marks::DSACK)],
+        vec![sacking(0.0, 1_300)],
+        vec![sacking(0.0, 1_300), sacking(0.1, 1_400)],
+        // A keep-alive.
+        vec![server(0.0, "A", 4_999, 1_100, 0), ack(5.0, 2)],
+        vec![sacking(0.0, 1_300), sacking(2.0, 1_400), sacking(4.0, 1_500)],
+    ];
+    for (case, start) in starts.into_iter().enumerate() {
+        let rest = (0..20).map(|at| ack(100.0 + f64::from(at), 6 + at));
+        let sent = dressed(start.into_iter().chain(rest).collect(), Headers::Timestamps);
+        let in_series = sent.iter().flat_map(|sighting| [*sighting, sighting.routed(C, 0.5)]).collect();
+        for sightings in [&sent, &in_series] {
+            assert_eq!(record(&mirrored_late(sightings)).s2c.packets, sent.len() as u64, "{case}");
+        }
+    }
+}
+
+#[test]
+fn a_late_mirror_whose_first_copy_was_dropped_marks_the_record_and_heavy_loss_does_not() {
+    let is_marked =
+        |sightings: &[Sighting]| record(sightings).partial_reasons.contains(PartialReason::Overflow);
+    let sent = Vec::from_iter((0..400).map(|at| data(100.0 + f64::from(at), at)));
+    let mut sightings = mirrored_late(&sent);
+    sightings.remove(1);
+    assert!(is_marked(&sightings));
+
+    let resent = |every| sent.iter().skip(1).step_by(every).map(|sighting| sighting.later(30.5));
+    for (every, headers) in [(2, Headers::Bare), (1, Headers::Ids), (1, Headers::Timestamps)] {
+        let lossy = dressed(sent.iter().copied().chain(resent(every)).collect(), headers);
+        assert!(!is_marked(&lossy), "{headers:?}");
+    }
+}
+
+#[test]
+fn an_overtaken_segment_from_before_the_first_one_is_no_copy() {
+    for headers in [Headers::Ids, Headers::Timestamps] {
+        let mut sightings = dressed((0..5).map(|at| data(100.0 + f64::from(at), at)).collect(), headers);
+        sightings[0] = sightings[0].later(15.0);
+        assert_eq!(counts(&record(&sightings).c2s), (5, 500, Some(0)), "{headers:?}");
+    }
+}
+
 /// See journal/bugs/r5-late-mirror-midway.md.
 #[test]
 #[should_panic(expected = "the copies count as packets")]
-fn a_late_mirror_is_found_midway_though_a_hole_is_filled_before_its_first_copy() {
-    let flight = (0..10).filter(|&at| at != 1).map(|at| data(100.0 + 0.1 * f64::from(at), at));
-    let mut sightings = dressed(flight.chain([data(120.0, 1)]).collect(), Headers::Timestamps);
-    sightings.extend(sightings.iter().map(|sighting| sighting.later(30.0)).collect::<Vec<_>>());
-    assert_eq!(record(&sightings).c2s.packets, 10, "the copies count as packets");
+fn a_late_mirror_is_found_among_acknowledgements_though_its_first_copy_was_dropped() {
+    let sent = dressed((0..100).map(|at| ack(f64::from(at), 1 + at)).collect(), Headers::Timestamps);
+    let mut sightings = mirrored_late(&sent);
+    sightings.remove(1);
+    let record = record(&sightings);
+    assert!(record.s2c.packets == 100 || !record.partial_reasons.is_empty(), "the copies count as packets");
 }

@@ -11,6 +11,9 @@ use crate::sequence::{
     Ack, Context, LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, Stream, TICK_US,
 };
 
+/// So many repeats show whether they are the rule.
+const TELLING_REPEATS: u32 = 32;
+
 /// One vantage's latest packet, and what else tells a copy from a retransmission.
 pub struct LatestPacket<'a> {
     pub fingerprint: Fingerprint,
@@ -19,6 +22,8 @@ pub struct LatestPacket<'a> {
     pub ack: Option<SeqNumber>,
     /// The direction's RTT sample was taken at this vantage.
     pub is_timed: bool,
+    /// It is the direction's first packet, which is seldom a duplicate ACK. Other taps may have shown it too.
+    pub is_first: bool,
     pub sender: &'a HalfConnection,
     pub context: &'a Context,
 }
@@ -30,6 +35,8 @@ pub enum CopyPattern {
     Adjacent,
     /// It repeats an earlier one, so copies of the packets since are yet to come.
     Interleaved,
+    /// The same, and earlier copies seem to have been counted as retransmissions.
+    Overlooked,
 }
 
 impl LatestPacket<'_> {
@@ -43,7 +50,7 @@ impl LatestPacket<'_> {
         if fingerprint == self.fingerprint {
             let max_wait_us = if segment.ip_id == 0 { COPY_US } else { LATE_COPY_US };
             if silence_us <= max_wait_us
-                && (is_distinctive(segment) || self.is_first())
+                && (is_distinctive(segment) || self.is_first)
                 && !self.may_be_late_original(segment)
             {
                 return Some(CopyPattern::Adjacent);
@@ -51,10 +58,30 @@ impl LatestPacket<'_> {
         }
         let interleaves = silence_us <= LATE_COPY_US
             && ((segment.len > 0 && self.repeats_timed_segment(segment))
-                || (segment.seq() == self.stream.start && self.repeats_first_packet(segment))
+                || (self.may_be_at_first_packet(segment) && self.repeats_first_packet(segment))
                 || self.confirms_late_syn(segment, fingerprint))
             && !self.is_older_than(segment);
-        interleaves.then_some(CopyPattern::Interleaved)
+        match () {
+            _ if interleaves => Some(CopyPattern::Interleaved),
+            _ if silence_us <= LATE_COPY_US && self.repeats_as_a_rule(segment) => {
+                Some(CopyPattern::Overlooked)
+            }
+            _ => None,
+        }
+    }
+
+    /// Picked up midway, the vantage has shown three quarters of its bytes twice, and nothing in the headers of this
+    /// repeat says that it was sent later.
+    #[inline]
+    fn repeats_as_a_rule(&self, segment: &Segment) -> bool {
+        let counters = self.stream.counters();
+        segment.len > 0
+            && counters.repeats >= TELLING_REPEATS
+            && !self.sender.has(SeenFlags::ANY_SYN)
+            && self.context.start_is_comparable
+            && counters.repeated_bytes >= u64::from((self.stream.next - self.stream.start) / 4 * 3)
+            && !self.is_older_than(segment)
+            && (self.has_newer_headers_than(segment) || !segment.marks.any(Marks::TIMESTAMPS))
     }
 
     /// Whether a repeat is the first transmission over again, as when a cell forwards its queue in a handover:
@@ -96,6 +123,9 @@ impl LatestPacket<'_> {
     /// How much of a segment the vantage has shown: all, none, or its head up to a hole or the stream's `next`.
     #[inline]
     pub(super) fn seen_span(&self, segment: &Segment) -> u32 {
+        if self.stream.start.is_after(segment.seq()) && self.context.start_is_comparable {
+            return 0;
+        }
         let end = segment.end().earlier(self.stream.next);
         let end = self.stream.first_hole_in(segment.seq(), end).unwrap_or(end);
         if end.is_after(segment.seq()) { end - segment.seq() } else { 0 }
@@ -109,19 +139,40 @@ impl LatestPacket<'_> {
             || self.sender.has_older_timestamp_than(segment)
     }
 
-    /// The latest packet is the direction's first, which is seldom a duplicate ACK.
-    fn is_first(&self) -> bool {
-        self.sender.sightings == 1
-    }
-
     /// The segment being timed, usually the first of its burst, comes again: at once, or with its old
     /// timestamp.
     fn repeats_timed_segment(&self, segment: &Segment) -> bool {
         self.sender.sample.age_of(segment).filter(|_| self.is_timed).is_some_and(|age_us| {
-            let outlasts_tick = segment.marks.any(Marks::TIMESTAMPS) && age_us > COPY_US;
             age_us <= BURST_COPY_US
-                || (outlasts_tick && age_us <= LATE_COPY_US && !self.may_be_late_original(segment))
+                || (outlasts_tick(segment, age_us)
+                    && age_us <= LATE_COPY_US
+                    && !self.may_be_late_original(segment))
         })
+    }
+
+    /// Picked up midway, a stream's start moves back with an older segment, and on after a keep-alive.
+    #[inline]
+    fn may_be_at_first_packet(&self, segment: &Segment) -> bool {
+        segment.seq() == self.stream.start
+            || (!self.sender.has(SeenFlags::ANY_SYN)
+                && segment.short_time() - self.context.origin.time_us <= LATE_COPY_US
+                && self.leads_past(segment))
+    }
+
+    /// Whether this vantage, and not only one ahead of it, has shown a packet that was sent after a segment, or in its
+    /// tick and long ago.
+    fn leads_past(&self, segment: &Segment) -> bool {
+        let is_of_old_tick = segment.marks.any(Marks::TIMESTAMPS)
+            && segment.ts_val() == self.sender.ts_val
+            && self.silence_us(segment) >= LONG_HOLD_US;
+        self.is_timed
+            && self.fingerprint == self.sender.fingerprint
+            && (is_of_old_tick || self.has_newer_headers_than(segment))
+    }
+
+    fn has_newer_headers_than(&self, segment: &Segment) -> bool {
+        self.ids_behind(segment).is_some()
+            || (segment.marks.any(Marks::TIMESTAMPS) && self.sender.ts_val.is_after(segment.ts_val()))
     }
 
     /// However late a mirror's copies are, the first of them repeats the direction's first packet.
@@ -138,19 +189,20 @@ impl LatestPacket<'_> {
             return false;
         }
         if segment.span() == 0 {
+            // In a recovery, duplicate ACKs can differ in nothing that a fingerprint covers but their timestamps.
+            let may_be_another = segment.marks.any(Marks::SACK)
+                && !segment.marks.any(Marks::DSACK)
+                && !outlasts_tick(segment, self.silence_us(segment));
             return self.has_passed(segment)
-                || (self.is_first()
-                    && !segment.marks.any(Marks::SACK)
-                    && Fingerprint::of(segment) == self.fingerprint);
+                || self.leads_past(segment)
+                || (self.is_first && !may_be_another && Fingerprint::of(segment) == self.fingerprint);
         }
-        let has_old_headers = self.ids_behind(segment).is_some()
-            || (segment.marks.any(Marks::TIMESTAMPS) && sender.ts_val.is_after(segment.ts_val()));
         // A retransmission's ID would be a little ahead, unless the IDs are random and say nothing.
         let lacks_id =
             segment.ip_id == 0 || segment.ip_id.wrapping_sub(self.fingerprint.ip_id) > MAX_IDS_APART;
         let is_asked_for =
             self.context.peer_repeats_ack && self.context.ack.is_none_or(|ack| segment.end().is_after(ack));
-        (has_old_headers || (lacks_id && !is_asked_for)) && !self.has_disorder()
+        self.has_newer_headers_than(segment) || (lacks_id && !is_asked_for)
     }
 
     /// No timer retransmits a SYN within the time of a late copy (RFC 6298, section 2.1). But a challenge ACK
@@ -209,4 +261,9 @@ impl LatestPacket<'_> {
         let counters = self.stream.counters();
         counters.reordered > 0 || counters.retransmissions_into_holes() > 0
     }
+}
+
+/// Whether a packet that was sent `after_us` later than another would have a newer timestamp.
+fn outlasts_tick(segment: &Segment, after_us: u32) -> bool {
+    segment.marks.any(Marks::TIMESTAMPS) && after_us > COPY_US
 }

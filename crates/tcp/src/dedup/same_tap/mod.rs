@@ -9,6 +9,7 @@
 
 mod discovery;
 mod filter;
+mod recent;
 
 use crosstap_packet::{Marks, Segment};
 

@@ -34,7 +34,7 @@ use self::route::Join;
 use self::series_score::SeriesScore;
 use self::stall::{Progress, Silence};
 use crate::connection::{Ageing, HalfConnection, SeenFlags};
-use crate::dedup::same_tap::{Copied, DuplicateFilter, Fingerprint, LatestPacket};
+use crate::dedup::same_tap::{Copied, CopyPattern, DuplicateFilter, Fingerprint, LatestPacket};
 use crate::rtt::ParallelRtt;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Context, SequenceCounters, Stream};
@@ -317,6 +317,7 @@ impl Vantages {
             stream,
             ack,
             is_timed,
+            is_first: sender.sightings.wrapping_sub(self.copies) == 1,
             sender,
             context,
         };
@@ -341,6 +342,7 @@ impl Vantages {
             self.duplicates = Some(Box::new(DuplicateFilter::found_by(segment, pattern, &latest)));
         }
         let Some(duplicates) = &mut self.duplicates else { return otherwise };
+        duplicates.has_overflowed |= pattern == Some(CopyPattern::Overlooked);
         // Only a vantage in series knows its own holes, and a new vantage has shown nothing.
         if !(vantage.active && self.series_score.says_series()) {
             latest.stream = &sender.stream;

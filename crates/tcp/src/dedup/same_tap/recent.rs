@@ -1,0 +1,126 @@
+//! A list of recent packets in which a search takes few steps, however long it is.
+
+use std::collections::vec_deque::{Iter, IterMut};
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+
+use super::filter::RecentPacket;
+use crate::stored::{Reader, Stored};
+
+/// No search covers more packets than this. A longer list has an index.
+const MAX_SEARCHED: usize = 256;
+/// B-tree nodes can be half empty.
+const INDEX_ENTRY_BYTES: usize = 2 * size_of::<(Key, usize)>();
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Key {
+    pub vantage: u8,
+    pub seq: u32,
+    pub hash: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct RecentPackets {
+    list: VecDeque<RecentPacket>,
+    /// Made from the list when it is needed, and not stored.
+    index: Option<Box<Index>>,
+}
+
+#[derive(Clone, Debug)]
+struct Index {
+    /// The number of each key's newest packet. They count up from the oldest one's, which is `first`.
+    numbers: BTreeMap<Key, usize>,
+    first: usize,
+}
+
+impl RecentPackets {
+    pub fn len(&self) -> usize {
+        self.list.len()
+    }
+
+    pub fn front(&self) -> Option<&RecentPacket> {
+        self.list.front()
+    }
+
+    pub fn iter(&self) -> Iter<'_, RecentPacket> {
+        self.list.iter()
+    }
+
+    /// Their keys must stay as they are, here and in the searches.
+    pub fn iter_mut(&mut self) -> IterMut<'_, RecentPacket> {
+        self.list.iter_mut()
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        self.list.capacity() * size_of::<RecentPacket>()
+            + self.index.as_ref().map_or(0, |index| index.numbers.len() * INDEX_ENTRY_BYTES)
+    }
+
+    pub fn push_back(&mut self, packet: RecentPacket) {
+        if let Some(index) = &mut self.index {
+            index.numbers.insert(packet.key(), index.first + self.list.len());
+        }
+        self.list.push_back(packet);
+    }
+
+    pub fn pop_front(&mut self) {
+        let oldest = self.list.pop_front();
+        self.index.take_if(|_| self.list.len() < MAX_SEARCHED / 2);
+        if let (Some(oldest), Some(index)) = (oldest, &mut self.index) {
+            if index.numbers[&oldest.key()] == index.first {
+                index.numbers.remove(&oldest.key());
+            }
+            index.first += 1;
+        }
+    }
+
+    /// The packets among which to look for a key: all of a short list, and else the newest that has it.
+    pub fn like(&mut self, key: Key) -> IterMut<'_, RecentPacket> {
+        self.search(|index| index.numbers.get(&key).map(|number| number - index.first).map(|at| at..at + 1))
+    }
+
+    /// The packets among which to look for the bytes from a key's `seq` on: all of a short list, and else the
+    /// neighbours of the one that begins last before them.
+    pub fn around(&mut self, key: Key) -> IterMut<'_, RecentPacket> {
+        let up_to = |seq| Key { seq: 0, hash: 0, ..key }..=Key { seq, hash: u32::MAX, ..key };
+        self.search(|index| {
+            let last_up_to = |seq| index.numbers.range(up_to(seq)).next_back();
+            // Sequence numbers wrap.
+            let (_, number) = last_up_to(key.seq).or_else(|| last_up_to(u32::MAX))?;
+            let from = (number - index.first).saturating_sub(MAX_SEARCHED / 2);
+            Some(from..from + MAX_SEARCHED)
+        })
+    }
+
+    fn search(&mut self, find: impl FnOnce(&Index) -> Option<Range<usize>>) -> IterMut<'_, RecentPacket> {
+        let len = self.list.len();
+        if len <= MAX_SEARCHED {
+            return self.list.iter_mut();
+        }
+        let index = self.index.get_or_insert_with(|| {
+            let mut numbers = BTreeMap::new();
+            numbers.extend(self.list.iter().map(RecentPacket::key).zip(0..));
+            Box::new(Index { numbers, first: 0 })
+        });
+        let found = find(index).unwrap_or(0..0);
+        self.list.range_mut(found.start..found.end.min(len))
+    }
+}
+
+impl PartialEq for RecentPackets {
+    fn eq(&self, other: &RecentPackets) -> bool {
+        self.list == other.list
+    }
+}
+
+impl Eq for RecentPackets {}
+
+impl Stored for RecentPackets {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.list.put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<RecentPackets> {
+        Some(RecentPackets { list: Stored::get(input)?, index: None })
+    }
+}
