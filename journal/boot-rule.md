@@ -21,6 +21,7 @@ candidates and leaders keep counting what a voter said before it forgot. Each va
 | the booting voter counts in the confirming quorum | 3 | loss | the same, with only that voter's answer |
 | no quarantine | 5 | loss | see flaw 2 |
 | a candidate at the head of the answers is taken for a leader | 5 | loss | see flaw 3 |
+| a peer that is booting counts in the confirming quorum | 5 | loss | [two rolled-back disks](bugs/h11-voters-that-stay-out.md), played by hand |
 | whole; 2 campaigns, 1 boot, answers from different moments | 3 | safe, 151 k states | in CI |
 | whole; 2 campaigns, 2 boots | 3 | safe, 215 k states | in CI |
 | whole; 3 campaigns, 3 boots | 3 | safe, 13.0 M states | |

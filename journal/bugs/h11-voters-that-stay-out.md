@@ -13,18 +13,21 @@
 
 **Fix.**
 1. `admin` tries the file's address too.
-2. A booting peer counts if both its disk and the asker's look sound. If the asker has forgotten something, the peer could be wrong
-   only by a second loss. This holds for voters alone: a first attempt let a learner call itself ready on the word of two
-   booting voters, and the power-cut test caught it.
+2. **Open, since no fix is safe.** See below.
 3. The asker's own vote is left out of that test, as if its disk had lost it. It still counts for the floor.
 
-The model check runs the changed rule, also with every peer answering as if it were booting: five voters, 2.6 M states each, no loss.
+**The second was fixed, and the fix undone.** It let a booting peer confirm a leader if both disks looked sound. The model check passed, but with five
+voters it allows one boot. With two, this history loses a commit:
 
-**Cost.** With five voters, two disks that are rolled back unnoticed while a third voter is away can now lose a commit. Promise 1 covers one disk,
-and empty or damaged ones still wait. No rule that lets the four go on can tell the cases apart; a test in the model plays that trace.
+1. A leads, and all five hold its entry.
+2. C, D and E are cut off from A and B. They elect E, and commit.
+3. E goes away. C and D come back on images of their disks from step 1.
 
-**Not covered.** The four still wait if the silent voter was the last leader, which may hold an acknowledgement that one of them has forgotten,
-or if the quorum was lost in the middle of an election.
-The model's voters still do not change; this fix does not touch how the rule picks the membership.
+A, B, C and D now hold exactly what they would if C, D and E had only been down. So any rule that lets those four go on after plain restarts also lets them
+go on here, without E's commit. Two of five disks are a minority, for which the rule promised no loss. A silent loss is worse than a stop that names
+the missing voter, and that `--force-vote` ends: the operator knows whether a disk was restored, and the nodes do not.
 
-**Tests.** `boot/rule.rs`, `boot/model.rs`, and `the_only_voter_moves_to_another_address`.
+**Not covered.** The model's voters still do not change; the third fix does not touch how the rule picks the membership.
+
+**Tests.** `boot/rule.rs`, where `four_of_five_voters_go_on_when_two_of_them_are_booting` is an expected failure, and `the_only_voter_moves_to_another_address`.
+`two_booting_voters_wait_for_a_fifth_that_may_have_committed_with_them` in `boot/model.rs` plays both histories, and the loss.

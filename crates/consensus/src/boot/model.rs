@@ -33,6 +33,8 @@ enum Variant {
     CountsItself,
     /// A candidate at the head of a quorum's answers is taken for a leader.
     TrustsCandidate,
+    /// A peer that is booting counts towards the quorum that confirms a leader.
+    TrustsBooting,
     NoQuarantine,
 }
 
@@ -127,9 +129,6 @@ struct Group {
     boots: u8,
     /// Whether the answers of one round can be from different moments. This costs most of the states.
     staggered: bool,
-    /// Whether every peer answers as if it were booting. One that has lost nothing is then just a slow follower, so
-    /// this covers any number of such boots.
-    peers_boot: bool,
 }
 
 impl Group {
@@ -137,7 +136,7 @@ impl Group {
         let names: Vec<Name> = (0..voters as u64).map(Name::from).collect();
         let membership =
             Membership::new_with_defaults(vec![names.iter().cloned().collect::<BTreeSet<_>>()], []);
-        Self { variant, names, membership, campaigns, boots, staggered: false, peers_boot: false }
+        Self { variant, names, membership, campaigns, boots, staggered: false }
     }
 
     fn is_quorum(&self, nodes: Nodes) -> bool {
@@ -159,7 +158,7 @@ impl Group {
                 .map(|(ballot, won)| self.vote((ballot, won || self.variant == Variant::TrustsCandidate))),
             last_log: disk.log.checked_ilog2().map(log_id),
             membership: (disk.log != 0).then(|| (self.membership.clone(), true)),
-            trusted: trusted && !self.peers_boot,
+            trusted,
             ..Report::default()
         }
     }
@@ -169,8 +168,9 @@ impl Group {
         let mut answers = node.reports;
         answers[me] = Some((node.disk, self.variant == Variant::CountsItself));
         let disks = || answers.iter().flatten().map(|(disk, _)| *disk);
+        let trusts_all = self.variant == Variant::TrustsBooting;
         let reports = self.names.iter().zip(answers).filter_map(|(name, answer)| {
-            answer.map(|(disk, trusted)| (name.clone(), self.report(disk, trusted)))
+            answer.map(|(disk, trusted)| (name.clone(), self.report(disk, trusted || trusts_all)))
         });
         let poll = Poll {
             me: if self.variant == Variant::CountsItself { Name::default() } else { self.names[me].clone() },
@@ -383,19 +383,14 @@ fn five_voters_lose_nothing() {
     assert!(!finds_a_loss(Group::new(Variant::Whole, 5, 2, 1)));
 }
 
+/// Why four of five voters cannot go on while two of them boot. They see the same whether those two restarted on their
+/// own disks, or were rolled back after a commit with the fifth.
 #[test]
-#[ignore = "takes minutes"]
-fn five_voters_lose_nothing_if_booting_ones_vouch_for_the_one_that_forgot() {
-    assert!(!finds_a_loss(Group { peers_boot: true, ..Group::new(Variant::Whole, 5, 2, 1) }));
-}
-
-/// The limit of the rule. No rule that lets four of five voters go on can do better: the four see the same as if
-/// nothing had been committed.
-#[test]
-fn five_voters_lose_a_commit_if_two_old_disks_look_sound_and_the_third_holder_is_silent() {
-    let group = Group::new(Variant::Whole, 5, 4, 2);
-    let play =
-        |world, steps: &[Step]| steps.iter().try_fold(world, |world, &step| group.next_state(&world, step));
+fn two_booting_voters_wait_for_a_fifth_that_may_have_committed_with_them() {
+    let play = |variant, steps: &[Step]| {
+        let group = Group::new(variant, 5, 4, 2);
+        steps.iter().try_fold(group.init_states().remove(0), |world, &step| group.next_state(&world, step))
+    };
     let lead = |leader, voters: [usize; 2], followers: &[usize]| {
         let grants = voters.map(|voter| Step::Grant { voter, candidate: leader });
         let appends = followers.iter().map(|&follower| Step::Replicate { leader, follower });
@@ -403,19 +398,19 @@ fn five_voters_lose_a_commit_if_two_old_disks_look_sound_and_the_third_holder_is
             [Step::Campaign(leader)].into_iter().chain(grants).chain([Step::Win(leader)]).chain(appends),
         )
     };
-    let world = play(group.init_states().remove(0), &lead(0, [1, 2], &[1, 2, 3, 4])).unwrap();
-    let old = world.nodes[2].disk;
-    let world = play(world, &lead(4, [2, 3], &[2, 3])).unwrap();
-    let rejoin =
-        |other| [Step::Boot(2, old), Step::Boot(3, other), Step::EndQuarantine(2), Step::Judge(2, 0b1011)];
-    assert_eq!(
-        play(world.clone(), &rejoin(Disk { vote: None, log: 0 })),
-        None,
-        "an empty disk vouches for none"
-    );
-    let world =
-        play(world, &[&rejoin(old)[..], &[Step::Campaign(2)], &lead(2, [0, 1], &[])].concat()).unwrap();
-    assert!(!(group.property(SAFE).condition)(&group, &world));
+    let first = lead(0, [1, 2], &[1, 2, 3, 4]);
+    let old = play(Variant::Whole, &first).unwrap().nodes[2].disk;
+    let boots = [Step::Boot(2, old), Step::Boot(3, old), Step::EndQuarantine(2)];
+    let restarted = [&first[..], &boots].concat();
+    let rolled_back = [&first[..], &lead(4, [2, 3], &[2, 3]), &boots].concat();
+    let [innocent, forgetful] = [&restarted, &rolled_back].map(|steps| play(Variant::Whole, steps).unwrap());
+    assert_eq!(innocent.nodes[..4], forgetful.nodes[..4]);
+
+    let rejoined = [&rolled_back[..], &[Step::Judge(2, 0b1011)]].concat();
+    assert_eq!(play(Variant::Whole, &rejoined), None, "it must wait");
+    let elected = [&rejoined[..], &[Step::Campaign(2)], &lead(2, [0, 1], &[])].concat();
+    let group = Group::new(Variant::TrustsBooting, 5, 4, 2);
+    assert!(!(group.property(SAFE).condition)(&group, &play(group.variant, &elected).unwrap()));
 }
 
 #[test]

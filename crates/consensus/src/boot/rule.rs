@@ -3,7 +3,7 @@
 //! A node cannot tell whether its disk is the one it last wrote. It may have promised a candidate to follow
 //! no earlier leader, or told a leader that it holds an entry. So it takes no part in Raft until it has a
 //! [`Floor`]. No committed entry is lost as long as the voters that have lost something, and have not caught
-//! up since, are a minority. While a voter is silent, at most one of those may have an old disk that looks sound.
+//! up since, are a minority.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -139,24 +139,20 @@ impl Poll {
     /// Whether the others' highest vote is a leader's own, and a quorum of them knows of none higher. This node's
     /// vote is left out, as it would be if its disk had lost it.
     fn has_confirmed_leader(&self, membership: &Membership) -> bool {
-        // A booting peer may have forgotten something, but if this node has too, two disks are lost. That is ruled out
-        // only while both look sound. A learner has no log of its own to make up for a peer's loss.
-        let is_sound = |report: &Report| !report.shows_a_loss() && report.last_log.is_some();
-        let votes = membership.get_joint_config().iter().all(|voters| voters.contains(&self.me));
-        let is_sound_voter = votes && self.reports.get(&self.me).is_some_and(is_sound);
-        let is_witness = |name: &Name| {
-            let counts = |report: &Report| report.trusted || (is_sound_voter && is_sound(report));
-            *name != self.me && self.reports.get(name).is_some_and(counts)
-        };
         let others = self.reports.iter().filter(|(name, _)| **name != self.me).map(|(_, report)| report);
-        highest_vote(others).is_some_and(|vote| vote.committed && is_witness(&vote.leader_id.node_id))
-            && is_quorum(membership, is_witness)
+        highest_vote(others)
+            .is_some_and(|vote| vote.committed && self.is_running_peer(&vote.leader_id.node_id))
+            && is_quorum(membership, |name| self.is_running_peer(name))
+    }
+
+    /// One that is booting may have forgotten something itself, and so vouches for nothing.
+    fn is_running_peer(&self, name: &Name) -> bool {
+        *name != self.me && self.reports.get(name).is_some_and(|report| report.trusted)
     }
 
     /// Whether this node was the leader, and enough voters are running to elect another.
     pub fn can_be_succeeded(&self) -> bool {
-        let is_running =
-            |name: &Name| *name != self.me && self.reports.get(name).is_some_and(|report| report.trusted);
+        let is_running = |name: &Name| self.is_running_peer(name);
         self.highest_vote().is_some_and(|vote| vote.leader_id.node_id == self.me)
             && self.membership().is_ok_and(|(membership, _)| is_quorum(membership, is_running))
     }
@@ -206,13 +202,20 @@ mod tests {
         assert_eq!(floor.vote, Some(Vote::new(2, "n2".into())));
     }
 
+    /// No safe rule passes this. The model has a history that looks the same, in which going on loses a commit.
     #[test]
-    fn two_booting_voters_vouch_for_each_other_unless_a_disk_is_lost() {
-        assert!(poll([RUNNING, RUNNING, BOOTING, BOOTING]).floor().is_ok());
-        for name in ["n2", "n3"] {
-            let mut poll = poll([RUNNING, RUNNING, BOOTING, BOOTING]);
-            poll.reports.get_mut(&name.into()).unwrap().damaged = true;
-            assert_eq!(poll.floor(), Err(Obstacle::Silent(vec!["n4".into()])));
-        }
+    #[should_panic(expected = "four of five voters stay stopped")]
+    fn four_of_five_voters_go_on_when_two_of_them_are_booting() {
+        let poll = poll([RUNNING, RUNNING, BOOTING, BOOTING]);
+        assert_ne!(
+            poll.floor(),
+            Err(Obstacle::Silent(vec!["n4".into()])),
+            "four of five voters stay stopped"
+        );
+    }
+
+    #[test]
+    fn force_vote_ends_the_wait_of_four_voters_for_the_fifth() {
+        assert!(poll([RUNNING, RUNNING, BOOTING, BOOTING]).forced_floor().is_some());
     }
 }
