@@ -98,7 +98,7 @@ Four mechanisms react to a slow node, where five did: going round its disk, shed
 whether others do better. Credit is no longer held back, and moves no longer wait for the cool-down.
 
 - The copies' share of a full link depends on the number of taps and nodes. With three nodes and 42 taps it is a sixth.
-- **Two failures must now be about 20 s apart, not 12.** That is the price of not repairing expiring deltas.
+- Not repairing expiring deltas meant that two failures had to be about 20 s apart, not 12. That weakened a promise, and [was undone](bugs/promises-that-had-become-weaker.md).
 - Reading back cannot keep up with a loaded disk. It now samples all pack files, where one large file used to take its turn for 30 s, and reads
   everything once it finds damage. One flipped bit can still go unseen for a delta's whole life.
 - A narrow tap left nodes two batches apart, and shedding then excused its backlog (seed 2000585). Nodes now report how far one tap holds them back (0f95f0f).

@@ -23,7 +23,7 @@ pub struct Raft {
     pub cluster: Arc<ClusterState>,
     pub leader: Option<usize>,
     /// When the next leader is elected, while this one lacks a majority.
-    election_us: Option<u64>,
+    pub election_us: Option<u64>,
 }
 
 impl Raft {

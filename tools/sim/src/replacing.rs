@@ -64,3 +64,21 @@ fn disks_that_are_replaced_on_the_go_ahead_lose_nothing() {
 fn disks_that_are_replaced_once_no_piece_is_short_of_copies_lose_nothing() {
     replace_disks_in_turn(|status| status.ready && status.pieces_short_of_copies == 0);
 }
+
+#[test]
+fn what_a_dead_node_held_is_copied_again_after_10_s() {
+    let scenario = Scenario {
+        profile: "carrier,packets=20,data=30%,taps=3,pps=300,duration=60s".into(),
+        ..Scenario::calm(0, 5, 3, 12)
+    };
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.run_until(30 * SECOND).unwrap();
+    world.kill(4);
+    // The failure timeout comes first, and then a look for what is lacking and one for what has been copied.
+    world.run_until(44 * SECOND).unwrap();
+    for object in world.raft.cluster.objects() {
+        let has = |node: usize| world.hosts[node].disk.packs.values().flatten().any(|o| o.matches(object));
+        assert!((0..4).filter(|&node| has(node)).count() >= 2, "one copy of {object:?}");
+    }
+}

@@ -39,6 +39,10 @@ fn fault(&(kind, node, at, length): &(Kind, Option<usize>, u64, u64)) -> Fault {
 }
 
 fn play_faults(max_lag_us: u64, faults: Vec<Fault>) -> Outcome {
+    play_scenario(&scenario(max_lag_us, faults))
+}
+
+fn scenario(max_lag_us: u64, faults: Vec<Fault>) -> Scenario {
     let mut scenario = Scenario {
         sites: 3,
         profile: "carrier,packets=20,data=30%,taps=6,pps=200,duration=110s".into(),
@@ -47,8 +51,12 @@ fn play_faults(max_lag_us: u64, faults: Vec<Fault>) -> Outcome {
         ..Scenario::calm(1, 6, 6, 12)
     };
     scenario.tuning.max_lag_us = max_lag_us;
-    let workload = Workload::new(&scenario);
-    let mut world = World::new(&scenario, &workload, false);
+    scenario
+}
+
+fn play_scenario(scenario: &Scenario) -> Outcome {
+    let workload = Workload::new(scenario);
+    let mut world = World::new(scenario, &workload, false);
     world.run().unwrap();
     check::promises(&mut world).unwrap();
     let taps = world.raft.cluster.taps.iter().enumerate();
@@ -107,6 +115,42 @@ fn a_long_site_cut_keeps_the_deadline_with_a_long_max_lag() {
     let cut = Fault { at_us: 32_050 * MILLISECOND, ..fault(&(Kind::CutSite, None, 0, 45)) };
     let Outcome { late_records, given_up, refused, site, .. } = play_faults(60 * SECOND, vec![cut]);
     assert_eq!((late_records, given_up, refused), (0, [].into(), [site].into()));
+}
+
+/// The price of the test above. Packets that only the silent tap still holds cannot be both waited for and on time.
+#[test]
+#[should_panic(expected = "packets were refused within max-lag")]
+fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag() {
+    let faults = [(Kind::TapStall, None, 0, 45), (Kind::Kill, None, 0, 60)];
+    let faults = faults.iter().map(|each| Fault { at_us: 32_050 * MILLISECOND, ..fault(each) });
+    let Outcome { refused, .. } = play_faults(60 * SECOND, faults.collect());
+    assert!(refused.is_empty(), "packets were refused within max-lag");
+}
+
+/// The same choice, made the other way: within the default `max-lag` no packet is refused.
+#[test]
+#[should_panic(expected = "records missed the shorter deadline")]
+fn a_site_cut_keeps_the_deadline_of_a_short_idle_timeout() {
+    let cut = Fault { at_us: 32_050 * MILLISECOND, ..fault(&(Kind::CutSite, None, 0, 20)) };
+    let mut scenario = scenario(DEFAULT_MAX_LAG_US, vec![cut]);
+    scenario.rules.idle_timeout_us = 4 * SECOND;
+    let Outcome { late_records, refused, .. } = play_scenario(&scenario);
+    assert!(refused.is_empty());
+    assert_eq!(late_records, 0, "records missed the shorter deadline");
+}
+
+#[test]
+#[should_panic(expected = "the failover made records late")]
+fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
+    let scenario = scenario(60 * SECOND, vec![fault(&(Kind::TapStall, None, 31, 45))]);
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.run_until(56_200 * MILLISECOND).unwrap();
+    world.begin(Fault { at_us: world.now_us, ..fault(&(Kind::Kill, None, 0, 60)) });
+    // The deadline's budget has 3.9 s for a failover, of which the new leader needs a heartbeat.
+    world.raft.election_us = Some(world.now_us + 3650 * MILLISECOND);
+    world.run().unwrap();
+    assert_eq!(world.raft.cluster.totals.late_records, 0, "the failover made records late");
 }
 
 #[test]

@@ -202,3 +202,26 @@ fn a_leader_that_was_cut_off_does_not_take_that_for_stuttering_links_when_it_lea
     });
     assert_eq!(outcome.fenced, [(0, 22)].into());
 }
+
+/// For the first 2 s, a link that is cut looks like one that stutters again.
+#[test]
+#[should_panic(expected = "it kept its shards for 2 s longer")]
+fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
+    // Node 3 misses the tap from 5 s to 6 s, and node 4 from 20 s on.
+    let outcome = play(3, |now_us, node, _, report| {
+        let silent_us = match node.0 {
+            3 if now_us <= 6 * SECOND => now_us.saturating_sub(5 * SECOND),
+            4 => now_us.saturating_sub(20 * SECOND),
+            _ => 0,
+        };
+        report.lags.extend((silent_us > 0).then_some(LagReport {
+            tap: 0,
+            silent_us,
+            hung_up: false,
+            give_up_us: 0,
+        }));
+        true
+    });
+    assert_eq!(Vec::from_iter(outcome.fenced.keys()), [&4]);
+    assert_eq!(outcome.fenced[&4], 22, "it kept its shards for 2 s longer");
+}

@@ -7,7 +7,7 @@ use super::io::{Context, Output, PackId, RequestId};
 use super::scrub::Scrubber;
 use crate::copy_rule::{CopyRule, holders_where};
 use crate::object::Object;
-use crate::state::{ClusterState, Command, ObjectRef};
+use crate::state::{Command, ObjectRef};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::Inventory;
 use crosstap_protocol::status::Membership;
@@ -17,12 +17,6 @@ const SURVEY_US: u64 = SECOND;
 
 /// A holder that is down for less than this is expected back with its disk.
 const ABSENCE_US: u64 = 10 * SECOND;
-
-/// A delta that its shard will replace within this much capture time gets no new copy for an absent holder. It
-/// would hardly outlive the copying, which would come just when the links are fullest.
-const EXPIRING_US: u64 = 15 * SECOND;
-/// By then such a delta is gone, unless its shard has stood still.
-const LONG_ABSENCE_US: u64 = 30 * SECOND;
 
 const REPAIRS_AT_ONCE: usize = 1024;
 
@@ -143,10 +137,9 @@ impl Copies {
     /// The node that should make another copy, if one is lacking. All nodes come to the same choice,
     /// since it depends on the object alone, and not on where the shard is placed by now.
     fn repairer(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Option<NodeId> {
-        let absence_us = if is_expiring(&cx.cluster, object.id) { LONG_ABSENCE_US } else { ABSENCE_US };
         let counts = |node: NodeId| {
             cx.cluster.member(node).membership == Membership::Active
-                && self.down_since.get(&node).is_none_or(|&since| cx.now < since + absence_us)
+                && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE_US)
         };
         let holders = holders_where(object, counts);
         if rule.is_met(&holders) {
@@ -168,13 +161,6 @@ impl Copies {
         });
         best.map(|(node, _)| node)
     }
-}
-
-fn is_expiring(cluster: &ClusterState, id: ObjectId) -> bool {
-    let Content::Delta(shard) = id.content else { return false };
-    let shard = cluster.shard(shard);
-    let expired_us = cluster.settings.schedule.silent_before_us(shard.position_us + EXPIRING_US);
-    shard.chain.iter().take_while(|delta| delta.position_us < expired_us).any(|delta| delta.object.id == id)
 }
 
 #[cfg(test)]
@@ -230,21 +216,6 @@ mod tests {
             open_connections: 0,
         }];
         (Context::for_test(NodeId(1), cluster), object)
-    }
-
-    #[test]
-    fn a_delta_that_will_soon_be_replaced_is_copied_only_if_its_shard_stands_still() {
-        let (mut cx, object) = holder_of_a_delta();
-        let shards = cx.cluster.shards.clone();
-        cx.cluster = ClusterState { shards, ..cluster("abc") }.into();
-        let copies = Copies { down_since: [(NodeId(0), SteadyTime::ZERO)].into(), ..Copies::default() };
-        for (age_s, down_s, is_copied) in [(1, 10, true), (10, 10, false), (10, 29, false), (10, 30, true)] {
-            let shard = std::sync::Arc::make_mut(&mut std::sync::Arc::make_mut(&mut cx.cluster).shards[0]);
-            (shard.position_us, cx.now) = ((1 + age_s) * SECOND, SteadyTime::from_micros(down_s * SECOND));
-            let repairer =
-                copies.repairer(&cx, cx.cluster.object(object.id).unwrap(), CopyRule::of(&cx.cluster));
-            assert_eq!(repairer, is_copied.then_some(NodeId(2)), "{age_s} s old, down for {down_s} s");
-        }
     }
 
     #[test]

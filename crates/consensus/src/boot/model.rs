@@ -363,6 +363,17 @@ fn three_voters_lose_nothing() {
 }
 
 #[test]
+fn two_voters_lose_nothing() {
+    assert!(!finds_a_loss(Group { staggered: true, ..Group::new(Variant::Whole, 2, 3, 3) }));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn four_voters_lose_nothing() {
+    assert!(!finds_a_loss(Group::new(Variant::Whole, 4, 2, 2)));
+}
+
+#[test]
 fn three_voters_lose_a_commit_without_the_rule_or_a_part_of_it() {
     for variant in [Variant::NoRule, Variant::NoVoteFloor, Variant::NoLogFloor, Variant::CountsItself] {
         assert!(finds_a_loss(Group::new(variant, 3, 2, 1)), "{variant:?}");
