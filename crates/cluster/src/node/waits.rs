@@ -24,6 +24,8 @@ pub(super) struct Waits {
     awaited: BTreeSet<TapId>,
     /// The present at which those waits were last reviewed, here or by a shard's last owner.
     reviewed_us: u64,
+    /// Where its slowest shard was at the last review, and since when.
+    stand: (u64, SteadyTime),
     /// When this node first knew the present, in capture time.
     first_present_us: Option<u64>,
 }
@@ -70,7 +72,12 @@ impl Node {
         (self.waits.next_review, self.waits.due_us) = (self.cx.now + EARLY_EXPORT_INTERVAL_US, None);
         let Some(mut report) = self.wait_report() else { return };
         let is_catching_up = self.progress.iter().any(|progress| progress.is_waiting);
-        if !is_catching_up || Wait::has_lapsed(self.waits.reviewed_us, report.woke_us) {
+        if self.waits.stand.0 != self.analysed_us() {
+            self.waits.stand = (self.analysed_us(), self.cx.now);
+        }
+        // Its slowest shard stands for the taps that are behind now, and so is not catching up from an earlier wait.
+        let stands = !report.behind.is_empty() && self.cx.now > self.waits.stand.1 + LONG_WAIT_US;
+        if !is_catching_up || stands || Wait::has_lapsed(self.waits.reviewed_us, report.woke_us) {
             self.waits.awaited.clear();
         }
         self.waits.reviewed_us = report.present_us;

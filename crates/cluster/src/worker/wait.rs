@@ -52,9 +52,13 @@ impl Wait {
             *self = Wait::default();
             return None;
         }
+        let stands_still = std::mem::replace(&mut self.position_us, position_us) == position_us;
         if report.reach_us.is_some_and(|reach_us| reach_us <= position_us) {
             // Nothing is left of an earlier wait.
             self.taps = report.behind.iter().map(|&(tap, _)| tap).collect();
+        } else if stands_still && !report.behind.is_empty() {
+            // One that has moved here stands short of that, for what a silent tap had sent to its last owner.
+            self.taps.clone_from(&report.awaited);
         } else {
             self.taps.extend(&report.awaited);
         }
@@ -65,7 +69,6 @@ impl Wait {
         if report.reach_us.is_some() {
             self.behind.clone_from(&report.behind);
         }
-        let stands_still = std::mem::replace(&mut self.position_us, position_us) == position_us;
         let due_us = report.due.records_before_us;
         let quiet_us = due_us.min(position_us.saturating_sub(EARLY_EXPORT_INTERVAL_US));
         if stands_still && !self.behind.is_empty() {
@@ -136,6 +139,15 @@ mod tests {
         assert_eq!(wait.taps, [1, 3]);
         wait.review(&report, 100 * SECOND);
         assert_eq!(wait.taps, [1]);
+    }
+
+    #[test]
+    fn a_moved_shard_that_stands_for_a_silent_tap_forgets_the_taps_that_its_node_has() {
+        let wait = &mut Wait { taps: vec![3], ..Wait::default() };
+        for named in [&[1, 3][..], &[1]] {
+            wait.review(&report(&[1], 74), 80 * SECOND);
+            assert_eq!(wait.taps, named);
+        }
     }
 
     #[test]

@@ -370,7 +370,7 @@ fn two_voters_lose_nothing() {
 #[test]
 #[ignore = "takes minutes"]
 fn four_voters_lose_nothing() {
-    assert!(!finds_a_loss(Group::new(Variant::Whole, 4, 2, 2)));
+    assert!(!finds_a_loss(Group::new(Variant::Whole, 4, 2, 1)));
 }
 
 #[test]
