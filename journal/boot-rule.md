@@ -26,6 +26,8 @@ candidates and leaders keep counting what a voter said before it forgot. Each va
 | whole; 2 campaigns, 2 boots | 3 | safe, 215 k states | in CI |
 | whole; 3 campaigns, 3 boots | 3 | safe, 13.0 M states | |
 | whole; 2 campaigns, 2 boots, answers from different moments | 3 | safe, 9.0 M states | |
+| whole; 3 campaigns, 3 boots, answers from different moments | 2 | safe, 781 k states | |
+| whole; 2 campaigns, 1 boot | 4 | safe, 239 k states | |
 | whole; 2 campaigns, 1 boot | 5 | safe, 2.7 M states | |
 
 The first rule had three flaws. All were suspected while writing the model, which then gave a trace for each.

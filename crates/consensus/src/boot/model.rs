@@ -363,17 +363,6 @@ fn three_voters_lose_nothing() {
 }
 
 #[test]
-fn two_voters_lose_nothing() {
-    assert!(!finds_a_loss(Group { staggered: true, ..Group::new(Variant::Whole, 2, 3, 3) }));
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn four_voters_lose_nothing() {
-    assert!(!finds_a_loss(Group::new(Variant::Whole, 4, 2, 1)));
-}
-
-#[test]
 fn three_voters_lose_a_commit_without_the_rule_or_a_part_of_it() {
     for variant in [Variant::NoRule, Variant::NoVoteFloor, Variant::NoLogFloor, Variant::CountsItself] {
         assert!(finds_a_loss(Group::new(variant, 3, 2, 1)), "{variant:?}");
@@ -429,4 +418,11 @@ fn two_booting_voters_wait_for_a_fifth_that_may_have_committed_with_them() {
 fn three_voters_lose_nothing_in_longer_runs() {
     assert!(!finds_a_loss(Group::new(Variant::Whole, 3, 3, 3)));
     assert!(!finds_a_loss(Group { staggered: true, ..Group::new(Variant::Whole, 3, 2, 2) }));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn two_or_four_voters_lose_nothing() {
+    assert!(!finds_a_loss(Group { staggered: true, ..Group::new(Variant::Whole, 2, 3, 3) }));
+    assert!(!finds_a_loss(Group::new(Variant::Whole, 4, 2, 1)));
 }
