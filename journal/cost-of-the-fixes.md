@@ -1,0 +1,36 @@
+# What the fixes of 0.3.0 cost
+
+Each file in [bugs/](known-bugs.md) has its own cost. This is the sum.
+
+## Speed and memory
+
+`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. 1b175ea has all the first
+fixes, and lacks some from the second looks.
+
+| | 0209a84 | 1b175ea |
+|---|--:|--:|
+| M packets per CPU-second | 3.67, 3.76, 3.65 | 3.99, 4.18, 4.09 |
+| agents, ns a packet | 105 to 108 | 102 to 111 |
+| nodes, ns a packet | 161 to 166 | 137 to 142 |
+| wire bytes per packet | 9.75 | 6.92 |
+| commit bytes per packet | 3.27 | 1.52 |
+| bytes per connection in tables | 231 | 236 to 239 |
+| resident | 599 to 646 | 433 to 462 |
+| worst delay, s | 20.2 | 19.8 |
+
+The gain is from the longer batches and the codec, which came before the fixes. Against that state, [giving up folding](review-of-speed-work.md)
+doubled the bytes on the wire and cost 14 to 22% of the speed, on busy cores. Long pipes into `analyze` take two to three times the processor,
+and every capture file is read once more for its drop counts.
+
+## Availability
+
+- No cluster is founded while its sink is away, and a node publishes nothing until its peers have confirmed the sink.
+- A node that restarts twice in 10 s has no shards for 13 s more. One whose Raft log hangs for 60 s exits.
+- Heavy taps are given up, and no longer waited for, if most nodes' own links are too narrow.
+- `status` takes up to 0.3 s longer, and 1 s just after a death.
+- More records are partial, each for a cause that used to go unmarked.
+
+## Formats
+
+The wire, records, summaries, shard deltas and the Raft log are of version 3, and slices and spools of version 2. Older stored ones are read.
+Nodes and agents of two releases cannot run together, and there is no way back.
