@@ -12,6 +12,6 @@ Without the look-ups it is about twice that.
 
 **Cost.** Sparse recordings take more commits, and are acknowledged only as fast as their files are published.
 The end of all feeds still closes every open connection in one commit. With `idle-timeout = 30d` that made some 44,000 files of the same recording,
-which left the outbox at about 60 a second on a busy machine, since each upload goes through them all.
+which took over six minutes to publish on a busy machine, since each upload goes through them all. All 72,000 records arrived.
 
 **Tests.** `each_of_more_than_65_536_files_has_an_id_of_its_own` and `sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry`.
