@@ -1,0 +1,132 @@
+# Every known bug
+
+The [README](../README.md#known-issues) lists those that are open and have a test that is expected to fail. This page has the rest.
+
+## Open, with no test
+
+Nobody has found a way to know better in these, or they are small. Each entry that is linked has the reasons.
+
+| | |
+|---|---|
+| Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
+| A data directory of an earlier release that holds no connections, with a sink on S3, shows no owner | [copies](second-look-copies.md) |
+| Captures that stop under 0.1 s apart count as stopping together | [captures](bugs/captures-that-stop-apart.md) |
+| A mirror that drops a run of copies is not found again for a sender with neither IP IDs nor timestamps | [tracker](second-look-tracker.md) |
+| A flood that forges two consistent packets for each connection counts as established ones | [S2](bugs/s2-flood-of-strays.md) |
+| An agent does not notice that another host reads its spool over NFS. Two taps with the same wrong clock can outvote a new lone node for 2 s | [agent](second-look-agent.md) |
+| With every disk slow, one run in three fenced a node | [control](second-look-control.md) |
+| The gate against 0209a84's accuracy fails a few cells, each by a segment or a record or two | [accuracy](../docs/accuracy.md#against-the-last-release) |
+| `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
+| `cargo install --git` ignores the allocator's setting in `.cargo/config.toml` | [review](review-of-speed-work.md) |
+
+These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
+certificates do not expire. Never tried: the Dockerfile, NFS, FUSE and Amazon's own S3.
+
+## Fixed, wholly or but for what is listed above
+
+Those that came before this list are in the [changelog](../CHANGELOG.md).
+
+### Lost data
+
+- [L1: copies were counted that no disk had](bugs/l1-unconfirmed-copies.md)
+- [L2: a scrubber's challenges were in no record](bugs/l2-scrubber-loses-packets.md)
+- [L3: sound shards were called lost, and `abandon` threw them away](bugs/l3-false-stopped.md)
+- [L4: a node published to a sink that it had never checked](bugs/l4-unchecked-sink.md)
+- [L5: a commit of over 65,536 files lost most of its records](bugs/l5-commit-of-many-files.md)
+- [L6: a cluster took another history's objects, directories or sink for its own](bugs/l6-another-clusters-leftovers.md)
+- [L7: removing a day removed records of the next](bugs/l7-files-span-midnight.md)
+- [L8: two runs of `analyze` overwrote each other on S3](bugs/l8-two-analyses-on-s3.md)
+- [L9: a tap on a narrow link was never given up](bugs/l9-narrow-link.md)
+- [L10: an agent that started while the cluster was down held nothing](bugs/l10-agent-started-in-an-outage.md)
+- [L11: a failing log or a closed terminal lost an agent's packets](bugs/l11-log-and-terminal.md)
+- [L12: packets went to a removed spool file, and a full disk left empty ones](bugs/l12-moved-and-empty-spool-files.md)
+- [L13: after all clocks stepped back, packets piled up in memory](bugs/l13-strays-pile-up.md)
+- [L14: a linked folder was skipped, and a signal on a quiet pipe lost everything](bugs/l14-links-and-signals.md)
+
+### Wrong answers
+
+- [W1: a recording ended a live tap, or halted the cluster](bugs/w1-recording-among-live-taps.md)
+- [W2: reported drops marked nothing](bugs/w2-reported-drops.md)
+- [W3: a mirror's copies of a burst counted as retransmissions](bugs/w3-copies-of-a-burst.md)
+- [W4: one loss froze the acknowledgement of a large flight](bugs/w4-frozen-acknowledgement.md)
+- [W5: a D-SACK for four segments counted one](bugs/w5-dsack-of-several-segments.md)
+- [W6: missing time went unmarked](bugs/w6-missing-time.md)
+- [W7: `/health/data` passed while data was lost or delayed](bugs/w7-health-by-outcome.md)
+- [W8: files as capture tools really write them](bugs/w8-as-tools-write-them.md)
+- [W9: gaps, lag and drops were misreported](bugs/w9-gaps-and-lag.md)
+- [W10: a lost file, a copied roll-up and two non-sinks went unnoticed](bugs/w10-unnoticed-files.md)
+- [W11: a connection's times wrapped every 71.6 minutes](bugs/w11-times-that-wrap.md)
+- [W12: `status` miscounted late records](bugs/w12-late-count.md)
+- [W12: a `lost` spool held packets that were in records](bugs/w12-lost-spool-with-counted-packets.md)
+- [W13: a missing file and an ERF file that were none](bugs/w13-false-alarms-in-files.md)
+- [W14: values as people type them](bugs/w14-values-as-typed.md)
+- [W15: two simulator seeds failed as `SilentlyWrong`](bugs/w15-silently-wrong-seeds.md)
+- [W16: a tap that joined in front made the RTT ten times too high](bugs/w16-rtt-after-a-tap-joins.md)
+- [W17: a damaged file read as a dead link, and an empty folder as a sink](bugs/w17-damage-read-as-fact.md)
+- [W18: the console said wrong things](bugs/w18-console.md)
+
+### Hangs and crashes
+
+- [H1: a leader that could not be called stayed the leader](bugs/h1-leader-takes-no-calls.md)
+- [H2: a node that crashed over and over kept its shards](bugs/h2-crash-loop.md)
+- [H3: a node that was added but not started stopped failover, or the cluster](bugs/h3-voter-yet-to-start.md)
+- [H4: nodes that were cut from the taps together were fenced 10 s apart](bugs/h4-nodes-that-fail-together.md)
+- [H5: a hung disk stalled shards for good, or filled its node's memory](bugs/h5-hung-disks.md)
+- [H6: an object that marks a folder aborted every reader](bugs/h6-folder-markers.md)
+- [H7: retiring a voter could leave no leader for good](bugs/h7-retiring-a-voter.md)
+- [H8: running agents hung after a recovery from an older state](bugs/h8-agents-hang-after-a-recovery.md)
+- [H9: a sink outage filled a smaller disk, and its node never started again](bugs/h9-copies-fill-a-disk.md)
+- [H10: a long `idle-timeout` passed the memory budget with no load](bugs/h10-long-idle-timeout.md)
+- [H11: voters that could not rejoin, or move](bugs/h11-voters-that-stay-out.md)
+- [H12: an agent hung on a file that was once refused as too far ahead](bugs/h12-file-fed-again.md)
+- [H12: an agent hung on a slice of over 256 MiB](bugs/h12-oversize-slice.md)
+- [H12: `analyze` deadlocked on two pipes with one writer](bugs/h12-two-pipes.md)
+- [H13: a huge duration aborted the console and the commands](bugs/h13-huge-duration.md)
+- [H14: a listing that broke off was not repeated](bugs/h14-listing-cut-short.md)
+- [H14 and T4: `admin` and `replay` gave up after one slow `status`](bugs/h14-one-slow-status.md)
+- [H14: roll-ups stopped after `reset-time`](bugs/h14-roll-ups-after-reset-time.md)
+- [H15: with 65,535 shards, one crash stalled commits for 18 s](bugs/h15-many-shards.md)
+- [H15: `reset-time` turned files away, and could hang](bugs/h15-reset-time.md)
+- [H16: a report's memory grew with its range](bugs/h16-report-memory.md)
+- [H16: sorters passed the budget, and a pcapng cost its size times its interfaces](bugs/h16-sorters-and-interfaces.md)
+
+### Security
+
+- [S1: a flood on one pair of ports stalled a shard](bugs/s1-flood-on-one-key.md)
+- [S2: lone ACKs and resets evicted real connections](bugs/s2-flood-of-strays.md)
+- [S3: a retired tap's key could fill a node's memory and move its time](bugs/s3-retired-key.md)
+- [S4: unfinished HTTP requests used up a node](bugs/s4-unfinished-requests.md)
+- [S5: anything that looked like a tunnel was believed](bugs/s5-forged-tunnels.md)
+
+### Tests that failed by chance
+
+- [T1: the test of links with real TCP failed by chance](bugs/t1-links-test.md)
+- [T2: a tampering could go uncaught by chance](bugs/t2-tamperings.md)
+- [T3 and W12: a finished tap's counters stayed stale](bugs/t3-stale-final-counters.md)
+
+### From the work on speed
+
+- [R1: folding made right counts wrong](bugs/r1-folding-spoiled-counts.md)
+- [R2: a node believed a run's count of packets](bugs/r2-slice-counts-believed.md)
+- [R3: a batch's slices took a node past its memory budget](bugs/r3-batch-beyond-the-budget.md)
+- [R4: two late mirrors that 0209a84 found were missed](bugs/r4-late-mirrors-missed.md)
+- [R5: a late mirror was missed in a connection that is picked up midway](bugs/r5-late-mirror-midway.md)
+
+### Found on the way
+
+- [Every bound in `tcp` and `conntrack`](bugs/bounds-of-the-tracker.md)
+- [Captures that stop or start under a second apart](bugs/captures-that-stop-apart.md)
+- [Times after the year 9999 could abort a command](bugs/dates-beyond-9999.md)
+- [A guessed shift of sequence numbers counted bytes twice](bugs/guessed-shift.md)
+- [Runs of the fault test with half-working faults](bugs/half-working-runs.md)
+- [A host's own frames ended a dark mirror's gap, in files and pipes](bugs/hosts-own-frames.md)
+- [`records --joined` and DuckDB's view gave different rows](bugs/joined-rows-that-differ.md)
+- [What long runs of the property tests and the simulator found](bugs/long-property-runs.md)
+- [A node of 0209a84 started on upgraded data](bugs/old-node-on-upgraded-data.md)
+- [Promises that had become weaker since 0209a84](bugs/promises-that-had-become-weaker.md)
+- [A complete rotation that changes file in a long pause was partial](bugs/rotation-in-a-pause.md)
+- [Seed 4340618: a give-up that the simulator called needless](bugs/seed-4340618.md)
+- [Seed 4501049: a record named a tap that had long ceased to hold it up](bugs/seed-4501049.md)
+- [A failover took 4.2 s after a leader's second term](bugs/stale-stutter.md)
+- [A file could be acknowledged in a folder that was not durable](bugs/unsynced-sink-folder.md)
+- [`verify --gaps` failed sound records](bugs/verify-gaps-false-alarm.md)
