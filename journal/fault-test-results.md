@@ -2,7 +2,80 @@
 
 [`tools/faults`](../tools/faults/README.md) has the method. The last check comes first, and then the earlier runs.
 
-## The last check, at 7627dda
+## The last check
+
+It ran on a 32-core AMD EPYC virtual machine that was full of other work. No limit, workload or seed was changed. No check found a packet lost or counted twice, or a whole record that was wrong.
+
+| Run | Build | Cores | Passed |
+|---|---|---|---|
+| 1. The whole suite, `--jobs 12`: 1,234 M packets and 16 M records | fa78b68, with the check of pauses | 4, shared with compilers; 6 after seven minutes | 85 of 93 |
+| 2. Those eight, `--jobs 5` | the same | 4 | 8 of 8 |
+
+From its fourth minute on, run 1 had a higher priority than the compilers, and a scenario that was only checking its evidence had a lower one than the live clusters. So had the later runs.
+
+### What failed in run 1
+
+| Scenario | Failed | In run 2 |
+|---|---|---|
+| `site-20s-leader`, `site-20s-follower` | `Failover`: 4.4 and 7.0 s | 2.2 and 2.3 s |
+| `series-member` | `Failover`: 7.2 and 4.4 s | at most 2.3 s |
+| `series-leader` | `Failover`: 6.1, 11.9 and 4.4 s. `Deadline`: 1,148 records. `SummaryDeadline` | at most 2.3 s |
+| `series-follower` | `Failover`: 6.4, 8.5 and 4.3 s. `Deadline`: 311 records. `SummaryDeadline` | at most 2.8 s |
+| `tap-stalled-28s-waited-for` | `Status`: 8,859 late records for none | none |
+| `resume-after-eviction` | `Failover`: 6.7 s | 3.0 s |
+| `evict-and-kill` | `Failover`: 4.1 s | 2.6 s |
+
+**The first six were starved together.** Their separate clusters all stalled in the same 19 s, in some of them 10 s or more after the last fault. Other scripts had just been started on the
+same four cores, by mistake with an equal share: `nice` does not rank across sessions where Linux has autogroups. Those cores were under 1% idle, the machine's CPU pressure (`some avg10`) was
+29 to 33%, and the taps made their own batches up to 1.4 s late. The stall ended when the scripts were given a lower share.
+
+**The three failovers of 4.3 and 4.4 s came after that stall, and are the cluster's own rule.** Each was of a node that was cut off from the taps. For a minute after an owner has missed a tap and heard it again,
+such a node [gets 2 s more](recovery-traffic.md), and all three cuts came within that minute. So with stuttering links this one failover takes over 4 s. Otherwise it took 2.3 to 2.8 s.
+
+**The late count** is of records from the start of the tap's pause, which ended during the stall. A node that has not run for a second dates what it did not witness early, and `status` then errs towards late,
+as [promised](../docs/promises.md#when-records-are-late). That fits the figures, but no log shows such a pause.
+
+**The two scenarios with evictions have the least room.** Their nodes were fenced on time, after 1.5 and 1.8 s. They then answered for a few shards at a time, as [before](log-queue.md#evict-and-kill), since a commit has about 1 MB.
+The four cores had no idle time during the first, at a pressure of 47 to 50%. During the second they were 10 to 19% idle, at 34 to 36%, so there the load is only the likely cause.
+
+### Pauses are now checked
+
+The three scenarios that [failed at 7627dda](#pauses-that-ended-early) passed. A scenario now fails unless its paused process is still stopped when the script wakes it. No pause was cut short.
+
+### Times
+
+From run 1, and from run 2 for the eight that failed.
+
+| Fault | No answers, s | Worst delay, s |
+|---|--:|--:|
+| Nothing | 2.3 | 20.9 |
+| A node killed, restarted, paused or cut off, also in series | 2.1 to 2.8 | 23.2 |
+| A node killed in a SYN burst, with too little memory | 2.2 to 3.0 | 23.2 |
+| A blocked port, a cut from some peers, a crash loop or a hung disk | 2.3 to 5.1 | 25.5 |
+| A slow, stuck or full disk | 3.0 to 3.9 | 22.8 |
+| A tap and a node die | 2.8 to 3.7 | 24.6 |
+| A site and its taps cut off for 20 s | 20.0 | 27.5 |
+| The same for 70 s, during the stall of run 1 | 25.3 | 33.1 |
+| All nodes dead for 12 s | 13.6 to 13.9 | 33.8 |
+| The sink down for 25 s | 2.1 to 2.5, or 21.0 with a full outbox | 45.5 |
+
+### The scripts that showed the bugs
+
+Each of the [bugs](bugs/) that had a script of real processes or files was tried again at fa78b68. 73 of 81 scripts passed at once.
+
+| Failed | Why | Then |
+|---|---|---|
+| [S5](bugs/s5-forged-tunnels.md) | It is open by default. | |
+| [H13](bugs/h13-huge-duration.md) | It started the console on an empty folder, which is now refused. | With a `summaries` folder it passes, and 0209a84 still aborts. |
+| [L12](bugs/l12-moved-and-empty-spool-files.md), the moved file | Its `max-lag` of 1 s is now refused. | With 3 s it passes. |
+| [H16](bugs/h16-report-memory.md), `report` | 473 MiB on starved cores. This was a second cause, and is fixed. | 105 MiB on free ones |
+| [W7](bugs/w7-health-by-outcome.md) and [H14](bugs/h14-roll-ups-after-reset-time.md), one script each | At the lowest priority on full cores, `status` got no answer or never said `ready`. | Both pass at normal priority. |
+| [S1](bugs/s1-flood-on-one-key.md), the flood of ACKs | Commits were 13 s behind, with five scripts on two cores. | It passes alone on four. |
+| [H15](bugs/h15-many-shards.md), 65,535 shards | On the same two cores nodes missed their reports before the crash, and commits stood for 120 s. | It passes alone on four. |
+
+The two scripts of [S3](bugs/s3-retired-key.md) speak an older protocol, so their passing shows nothing.
+
+## At 7627dda
 
 It ran on a 32-core AMD EPYC virtual machine, with 26 cores set aside. It began at 2d74569, found a deadlock, and was repeated at 7627dda, which has the fix and
 no other change to the product. No limit, workload or seed was changed. No check found a packet lost or counted twice.
@@ -47,11 +120,11 @@ Seed 1,331,433 was `Stuck` at 2d74569. All taps die, the cluster restarts during
 empty [ration](catching-up.md), so its worker stopped after one step and waited for the next commit. That step had changed nothing, so no commit began, and the node's other shards never ended.
 Since 7627dda a worker stops only if it has something to commit. The seed is now among the tests'.
 
-### Seed 4,340,618 still fails
+### Seed 4,340,618
 
-It fails as `NeedlessGiveUp`, and does at 87492ed too. Tap 3 is 8 s late when all nodes go down for 9 s. As they return, `max-lag` falls to 20 s and the tap stalls. It is given up on 4 s later.
+The check [proved to be wrong](bugs/seed-4340618.md). It failed as `NeedlessGiveUp`, and did at 87492ed too. Tap 3 is 8 s late when all nodes go down for 9 s. As they return, `max-lag` falls to 20 s and the tap stalls. It is given up on 4 s later.
 Probably the wait from before the outage went on, since the nodes had under half a second to hear the tap. The check allows that only if the stall begins during the outage.
-That is not proven, and it is open whether the check or the cluster should change. The seed's later checks did not run.
+That was not proven then, and the seed's later checks did not run.
 
 ### Pauses that ended early
 
@@ -60,7 +133,7 @@ separate clusters, woke within 6 ms of each other, after 15 s. That was when the
 becomes orphaned while a member is stopped, and `nohup` does not prevent it. With the true length of the stall in their notes, all three histories pass every check.
 
 Nine scenarios may have had a process paused at that moment, and were played once more, in the foreground. Six had passed, at least two of them with a shorter stall than their script's:
-**nothing checks that a pause lasted.** The run at 2d74569 was started in the same way. Its two `sink-outage` scenarios had a worst delay of 38 s in place of 44, so their pause
+nothing then checked that a pause lasted. The run at 2d74569 was started in the same way. Its two `sink-outage` scenarios had a worst delay of 38 s in place of 44, so their pause
 probably ended early too, and others may have. Run the suite in the foreground, or under `setsid`.
 
 ### Promises that are checked thinly
