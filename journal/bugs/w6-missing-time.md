@@ -17,5 +17,11 @@ that interrupts steady traffic.
 That missed a false mark. When a route moved to another tap, and that one dropped a single last segment, the old tap was said to end early, and all 240
 records of a lab capture were partial. A direction that another tap takes over is no evidence now.
 
+That fix's test failed once it met the one for [captures that stop apart](captures-that-stop-apart.md). Its new tap showed nothing in the last 0.11 s and lacked an
+acknowledged segment, just like a capture that has stopped, and was rightly called missing. The test's new tap now shows a later frame.
+
+**Still open.** A route that returns to a tap which had it before is not seen to be taken over. If that tap then drops a last segment, the detour's tap is called missing.
+The samples hold only each direction's first and last time at a tap, which are the same for a sprayed tap that has stopped. Expected failure: `gaps::a_route_that_returns_…`.
+
 ## Tests
 In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…`, `gaps::a_route_change_is_no_gap_though_…`, `clocks::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.

@@ -53,13 +53,26 @@ fn a_route_change_is_no_gap() {
     assert!(!run.partial().contains(&true));
 }
 
+/// Tap b carries some of a download's segments, and c the others. The captures end before the close, and lack the segment that
+/// is acknowledged last. A later SYN shows that c has not stopped.
+fn rerouted_over_b(segments: std::ops::Range<usize>) -> Run {
+    let (acks, mut data) = split(&download(40_000, 0, 100, 100_000));
+    data.truncate(90);
+    let moved = Vec::from_iter(data.drain(segments));
+    data.push(download(40_001, 9_100_000, 0, 0).remove(0));
+    Folder::of(&[("a", pcap(&acks[..92])), ("b", pcap(&moved)), ("c", pcap(&data))]).run("a b c")
+}
+
 #[test]
 fn a_route_change_is_no_gap_though_the_new_tap_misses_a_last_segment() {
-    let (acks, data) = split(&download(40_000, 0, 100, 100_000));
-    // The capture ends before the close, and lacks the segment that is acknowledged last.
-    let (acks, data) = (&acks[..92], &data[..90]);
-    let files = [("a", pcap(acks)), ("b", pcap(&data[..40])), ("c", pcap(&data[40..]))];
-    assert_eq!(Folder::of(&files).run("a b c").partial(), [false]);
+    assert_eq!(rerouted_over_b(0..40).partial(), [false; 2]);
+}
+
+/// An open bug: see journal/bugs/w6-missing-time.md.
+#[test]
+#[should_panic(expected = "the detour's tap is called missing")]
+fn a_route_that_returns_is_no_gap_though_its_tap_misses_a_last_segment() {
+    assert_eq!(rerouted_over_b(20..60).partial(), [false; 2], "the detour's tap is called missing");
 }
 
 #[test]
