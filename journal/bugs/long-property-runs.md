@@ -27,7 +27,13 @@ A node now commits where a tap stands only as far as it knows: from when it firs
 it woke. The next node's wait then begins afresh. Committing only the first of these failed, since a deaf node's present is its shards' position.
 `restarts::an_outage_before_a_wait_…` in `tools/sim` has the case.
 
-## Open: a lone node with a wrong clock understates its worst delay
-Seeds 3830371 and 3830553 fail as `UncountedLateness`. In both, the only node's clock is an hour off and its links are cut for some seconds.
-`status` gives a worst delay of 9.9 and 8.9 s, which is 0.12 and 0.84 s below the checker's bound. No record is late. It has not been traced.
-`a_lone_node_with_a_wrong_clock_…` in `tools/sim` is expected to fail.
+## A lone node with a wrong clock understated its worst delay
+Seeds 3830371 and 3830553 failed as `UncountedLateness`. In both, the only node's clock is an hour off. They had different causes.
+
+**3830553 was a bug.** A node forgets a tap's clock after 5 s of silence. After a pause of that length, its own clock won the vote alone. One commit
+dated its deadlines an hour ahead, so their records had no delay. The other way round, records would have counted as an hour late.
+Deadlines now run on from the last vote that had a second clock. While no other is heard, they therefore drift with the node's steady clock.
+A node that has heard none since it started still has only its own. Test: `lateness::a_lone_node_with_a_wrong_clock_…` in `tools/sim`.
+
+**In 3830371 the checker was wrong,** and the clock had no part. One tap had a lull of 1.3 s, and held its watermark for 0.86 s to see whether its mirror
+had gone dark. A deadline runs from the watermark, but the checker took that to be punctual. It now notes when each held batch was let go.

@@ -4,6 +4,7 @@
 mod tests;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::messages::{Hello, NodeAddress, ToNode, ToTap};
@@ -37,6 +38,8 @@ pub struct Agent {
     /// By the buffer's index of the node.
     lines: Vec<Line>,
     pub pushed: Vec<Batch>,
+    /// The batches that its guard kept past their end, in case the mirror had gone dark, and when it let them go.
+    pub held_us: Vec<(Range<u64>, u64)>,
     pub acks: Vec<Ack>,
     /// The step and shard of each slice that it still held when it stopped.
     pub unacked: Vec<(u64, u16)>,
@@ -103,6 +106,7 @@ impl World<'_> {
             losing_until_us: 0,
             lines: Vec::new(),
             pushed: Vec::new(),
+            held_us: Vec::new(),
             acks: Vec::new(),
             unacked: Vec::new(),
             rejection: None,
@@ -192,7 +196,10 @@ impl World<'_> {
             return;
         }
         let ((batches, has_ended), now) = (self.capture_frames(index), self.steady());
+        let true_us = self.capture_time_us(self.now_us);
         let agent = &mut self.agents[index];
+        let held = batches.iter().filter(|batch| !batch.lossy && batch.to_us + QUANTUM_US < true_us);
+        agent.held_us.extend(held.map(|batch| (batch.from_us..batch.to_us, true_us)));
         let buffer = agent.buffer.as_mut().expect("it is running");
         agent.pushed.extend(batches.iter().cloned());
         batches.into_iter().for_each(|batch| buffer.push(batch, now));

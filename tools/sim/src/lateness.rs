@@ -34,8 +34,13 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
         let orders = world.backdated_orders_us().filter(|us| !us.is_empty() && seen_us < us.start);
         absences.map(|gap| gap.span_us.end).chain(orders.map(|us| us.end)).fold(heard_us, u64::max)
     };
-    // A wrong clock can stamp a packet before there was any traffic.
-    let start_us = |seen_us| start_us(seen_us).max(world.capture_time_us(TRAFFIC_STARTS_US));
+    let start_us = |seen_us| {
+        // In a lull, a busy tap's watermark waits to see whether its mirror has gone dark.
+        let held = world.agents.iter().flat_map(|agent| &agent.held_us);
+        let released_us = held.filter(|(batch_us, _)| batch_us.contains(&seen_us)).map(|&(_, at_us)| at_us);
+        // A wrong clock can stamp a packet before there was any traffic.
+        released_us.fold(start_us(seen_us), u64::max).max(world.capture_time_us(TRAFFIC_STARTS_US))
+    };
     let error_us = 2 * HEARTBEAT_US + SECOND / 4;
     let least = expected(
         world,
@@ -67,7 +72,7 @@ mod tests {
 
     use super::*;
     use crate::check;
-    use crate::scenario::{Fault, Scenario};
+    use crate::scenario::{Fault, Scenario, WrongClock};
     use crate::workload::Workload;
 
     /// The traffic runs from the 6th second to the 66th. Each fault has its start and length in seconds.
@@ -188,6 +193,21 @@ mod tests {
         let mut world = World::new(&scenario, &workload, false);
         world.run_until(42 * SECOND).unwrap();
         assert_eq!(status(&world).nodes[0].clock_error_us, None);
+    }
+
+    #[test]
+    fn a_lone_node_with_a_wrong_clock_measures_delays_rightly_while_it_hears_no_tap() {
+        for error_us in [3_600, -3_600].map(|seconds| seconds * SECOND as i64) {
+            // Its files reach the sink in the cut, or just after the pause.
+            for fault in [(Kind::CutFromTaps, 38, 15), (Kind::Pause, 38, 15)] {
+                let mut scenario = Scenario { nodes: 1, ..scenario(&[fault, (Kind::SinkOutage, 20, 26)]) };
+                scenario.faults[0].node = Some(0);
+                let tap_hosts = vec![100, 101, 102];
+                scenario.wrong_clock =
+                    Some(WrongClock { tap_hosts, host: 0, error_us, span_us: 0..u64::MAX });
+                assert!(late_records(&scenario, since_last_batch).0 > 0);
+            }
+        }
     }
 
     #[test]

@@ -20,6 +20,8 @@ pub(crate) struct NodeClocks {
     /// This and `voted` come with the time at which they held.
     own: Option<(ClockSample, SteadyTime)>,
     voted: Option<(u64, SteadyTime)>,
+    /// The last vote in which this node's clock was not the only one.
+    compared: Option<(u64, SteadyTime)>,
     started_at: Option<SteadyTime>,
     nodes: BTreeMap<NodeId, RemoteClock>,
     taps: BTreeMap<LinkId, RemoteClock>,
@@ -82,6 +84,15 @@ impl NodeClocks {
             previous_us: None,
         };
         self.voted = vote(&sources.collect::<Vec<_>>(), &tie_breakers).map(|winner| (winner.time_us, now));
+        if self.nodes.len() + self.taps.len() > 1 {
+            self.compared = self.voted;
+        }
+    }
+
+    /// The wall clock by which deadlines begin and end. While the node hears no other clock, it runs on from the last
+    /// vote that had one, so that both ends of a delay are on one clock although the node's own is wrong.
+    pub fn deadline_time_us(&self, now: SteadyTime) -> Option<u64> {
+        self.compared.or(self.voted).map(|(time_us, at)| time_us.saturating_add(now - at))
     }
 
     /// The wall clock, as the vote among the clocks has it.

@@ -55,7 +55,7 @@ impl Node {
     pub(super) fn drive_commit(&mut self) {
         if let Some(commit) = &mut self.commit {
             let now = self.cx.now;
-            let wall_us = LazyCell::new(|| self.clocks.time_us(now));
+            let wall_us = LazyCell::new(|| self.clocks.deadline_time_us(now));
             let start_us = |cluster: &ClusterState, last_seen_us| {
                 deadlines::start_us(
                     cluster,
@@ -87,7 +87,7 @@ impl Node {
             let id = CommitId { node: cx.me, epoch, sequence: cx.cluster.member(cx.me).last_commit + 1 };
             let oldest_us =
                 cx.cluster.settings.schedule.silent_before_us(self.shards.committed_us().unwrap_or(0));
-            let clocks = self.clocks.time_us(now).map(|wall_us| BothClocks { steady: now, wall_us });
+            let clocks = self.clocks.deadline_time_us(now).map(|wall_us| BothClocks { steady: now, wall_us });
             let least_lag_us = clocks.and_then(|clocks| self.lags.renew_least_lag(oldest_us, clocks));
             self.shards.release(&leaving);
             let ration = self.waits.ration();

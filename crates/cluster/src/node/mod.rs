@@ -269,7 +269,7 @@ impl Node {
     fn poll_outbox(&mut self) {
         let now = self.cx.now;
         // A node that has only just started knows no clock but its own.
-        let wall_us = || self.clocks.time_us(now).filter(|_| self.lags.has_heard(now));
+        let wall_us = || self.clocks.deadline_time_us(now).filter(|_| self.lags.has_heard(now));
         self.outbox.poll(&mut self.cx, &mut self.fetcher, wall_us);
     }
 }

@@ -5,7 +5,7 @@ mod operations;
 mod settings;
 mod waiting;
 
-use clocks::WrongClock;
+pub use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_protocol::admin::SettingsChange;
 use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, SECOND};
