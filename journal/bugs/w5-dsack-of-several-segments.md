@@ -10,8 +10,13 @@ takes that. Otherwise it takes the MSS or, without one, their mean size.
 **Failed attempt.** A repeated SYN or FIN has no bytes, and halved the size that seemed common: one segment passed for two. The accuracy gate showed
 it in a lab capture and in generated traffic. That rule no longer applies after either.
 
-**What is left.** A block of small segments of mixed sizes still counts too few, and so can one of over 28 full ones, as the MSS is kept rounded up.
+**A second attempt.** A block as large as all that was retransmitted now counts as all of it, whatever the sizes, unless a SYN was repeated or a FIN seen.
+
+**Open.** Otherwise, a block of retransmissions of mixed sizes still counts too few if they are small, and can if over 28 are full, as the MSS is kept rounded up.
+This is a bug and no estimate's error, since the tap saw each segment. The right count needs their boundaries, and the state has only their number and bytes. To it,
+such a block looks like one segment, so a null would also hit every ordinary D-SACK after retransmissions of two sizes. Dividing by the mean size would count one large segment as several.
+`a_dsack_of_some_retransmissions_of_mixed_sizes_…` is expected to fail.
 
 **Cost.** None in state.
 
-**Tests.** `one_dsack_reports_all_the_segments_that_its_receiver_merged`, `a_repeated_syn_or_fin_does_not_make_a_dsack_report_more_segments`.
+**Tests.** `a_dsack_of_all_that_was_retransmitted_reports_every_segment`, `one_dsack_reports_all_the_segments_that_its_receiver_merged`, `a_repeated_syn_or_fin_does_not_make_a_dsack_report_more_segments`.

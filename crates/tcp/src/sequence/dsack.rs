@@ -32,11 +32,16 @@ impl HalfConnection {
         let mean = resent.retransmitted_bytes.checked_div(resent.retransmissions.into()).unwrap_or(0);
         let count_in = |size: u64| (u64::from(bytes) / size) as u32;
         // A repeated SYN or FIN has no bytes, and would make one segment pass for two of half its size.
-        let is_of_one_size = mean > 0
-            && !peer.has(SeenFlags::SYN_UNTIMED | SeenFlags::FIN)
+        let all_have_bytes = mean > 0 && !peer.has(SeenFlags::SYN_UNTIMED | SeenFlags::FIN);
+        let is_of_one_size = all_have_bytes
             && mean * u64::from(resent.retransmissions) == resent.retransmitted_bytes
             && u64::from(bytes).is_multiple_of(mean);
-        if is_of_one_size && count_in(mean) <= unreported {
+        if all_have_bytes
+            && u64::from(bytes) == resent.retransmitted_bytes
+            && unreported == resent.retransmissions
+        {
+            unreported
+        } else if is_of_one_size && count_in(mean) <= unreported {
             count_in(mean)
         } else if mss == Mss::default() {
             count_in(mean.max(ETHERNET_PAYLOAD)).min(unreported).max(1)

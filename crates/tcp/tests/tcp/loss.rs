@@ -398,6 +398,32 @@ fn one_dsack_reports_all_the_segments_that_its_receiver_merged() {
     }
 }
 
+/// The spurious retransmissions if segments of these sizes are sent twice, and one D-SACK covers the first `reported`.
+fn spurious_in_one_dsack(lens: &[u32], reported: usize) -> Option<u32> {
+    let seq = |index: usize| 1_000 + lens[..index].iter().sum::<u32>();
+    let flight = |ms: f64| {
+        (0..lens.len()).map(move |index| client(ms + index as f64, "A", seq(index), 5_000, lens[index]))
+    };
+    let report = server(400.0, "A", 5_000, seq(lens.len()), 0).sacking(seq(0), seq(reported), Marks::DSACK);
+    let mut sightings = after_handshake(flight(50.0).chain(flight(300.0)).chain([report]));
+    sightings[1].segment.mss = 1_460;
+    record(&sightings).c2s.spurious_retransmissions
+}
+
+#[test]
+fn a_dsack_of_all_that_was_retransmitted_reports_every_segment() {
+    assert_eq!(spurious_in_one_dsack(&[100, 37, 260, 80], 4), Some(4));
+    assert_eq!(spurious_in_one_dsack(&[&[1_448; 40][..], &[300]].concat(), 41), Some(41));
+}
+
+/// See `journal/bugs/w5-*.md`. The state keeps only the number and the bytes of the retransmissions.
+#[test]
+#[should_panic(expected = "counted Some(1) of 3")]
+fn a_dsack_of_some_retransmissions_of_mixed_sizes_is_counted_rightly_or_not_at_all() {
+    let spurious = spurious_in_one_dsack(&[100, 37, 260, 80], 3);
+    assert!(spurious.is_none_or(|count| count == 3), "counted {spurious:?} of 3");
+}
+
 #[test]
 fn a_repeated_syn_or_fin_does_not_make_a_dsack_report_more_segments() {
     let report = |ms| ack(ms, 1).sacking(1_000, 1_100, Marks::DSACK);
