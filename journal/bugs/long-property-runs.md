@@ -13,11 +13,23 @@ The first guesses were wrong: that slices reorder two packets of the same micros
 ## Packets in no record
 `floods::a_key_that_is_swamped_…` lost 3 of 1,000 packets before [L2](l2-scrubber-loses-packets.md) was fixed, and none after.
 
-## Left alone: whole after a gap, ambiguous without it
-A fuzzer with malformed traffic hid packets in gaps. In 3 of 86,122 seeds a record was whole, where the run without the gap had it
-`ambiguous`. In one, nothing else differed. In two, with a `resume-window` of 4 s, the gap had changed a partial connection's state, so
-that a packet long after it began a first piece instead of a later one. With evictions, one of 8,690 seeds did
-the like, for a SYN at the very end of a 30-day `idle-timeout`; it was not traced. Marking those needs a memory of every partial connection that has closed.
+## Whole after a gap, ambiguous without it
+A fuzzer with malformed traffic hid packets in gaps. In 3 of about 90,000 seeds a record was whole, where the run without the gap had it `ambiguous`.
+
+**Fixed: a SYN beside a partial connection.** A partial connection that knows its client's ISN did not taint a new SYN on its ports. But with nothing
+missing it may be `ambiguous`, and then marks any new connection within 64 KiB of its numbers. Such a SYN is now tainted too. So a pair of ports stays partial after a gap
+while each connection begins that near the last, and before that one's record has closed. Asking that both numbers be near failed: the partial connection had taken another's reset.
+Test: `outages::a_syn_near_a_partial_connections_numbers_…`.
+
+**Open: what follows a partial connection's reset.** In two seeds, with a `resume-window` of 4 s, a gap changed which of two overlapping connections on the same ports took a reset
+long afterwards. The partial one was then closed and forgotten. A packet over one `idle-timeout` later began a whole first piece, where the run without the gap has an `ambiguous` later one.
+Marking it needs a memory of every partial connection that has closed, which while a tap is down is every connection. Letting such a connection resume would join
+pieces across a reset, and nearly always wrongly. Neither was built. `outages::what_follows_the_reset_of_a_partial_connection_…` in `crates/conntrack` has the packets, and is expected to fail.
+
+**Not traced.** With evictions, one of 8,690 seeds did the like, for a SYN at the very end of a 30-day `idle-timeout`. The seed was not kept, and seeds 0 to 3,908 did not show it.
+
+**The fuzzer's leak was its own fault.** Where a gap hid every packet, it never advanced the tracker as far as that gap, which was therefore still held.
+With those runs left out, the check passed in about 90,000 seeds.
 
 ## A tap was given up on early after two restarts
 Simulator seed 832106 gave a tap up after 23 s of silence, with a `max-lag` of 30 s. A node restarted after an outage and heard no tap. It

@@ -3,13 +3,13 @@
 use std::ops::Range;
 
 use crosstap_conntrack::Rules;
-use crosstap_packet::TapId;
+use crosstap_packet::{Flags, Packet, Segment, Side, TapId};
 use crosstap_record::{Handshake, PartialReason, Record};
 use crosstap_verify::is_in_reference;
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
-use crate::traffic::{self, Endpoints, TAPS, at_one_tap};
+use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap};
 use crate::{IDLE_US, MS, RULES, SECOND, START_US, model, seeds};
 
 pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
@@ -181,4 +181,81 @@ fn a_connection_is_partial_if_it_takes_what_may_be_a_partial_ones() {
             records.iter().map(|r| r.partial_reasons.contains(PartialReason::TapGap)).collect();
         assert_eq!(found, [true, is_partial], "{ahead}");
     }
+}
+
+/// A packet's time in milliseconds, sender, flags, sequence and acknowledgement numbers, and length.
+type Written = (u64, Side, Flags, u32, u32, u32);
+
+/// Each side has a tap of its own, and the gap in these milliseconds is at the tap of `hidden`.
+fn assert_whole_records_are_right(packets: &[Written], hidden: Side, gap_ms: Range<u64>) {
+    let sighting = |&(ms, sender, flags, seq, ack, len): &Written| {
+        let segment = Segment {
+            time_us: START_US + ms * MS,
+            seq,
+            ack,
+            len,
+            flags,
+            sender,
+            window: 1000,
+            ttl: 60,
+            ..Segment::default()
+        };
+        (sender as TapId, Packet { key: traffic::key(1), segment })
+    };
+    let mut sightings: Vec<Sighting> = packets.iter().map(sighting).collect();
+    let end_us = START_US + 90 * SECOND;
+    let complete = model::records(&sightings, end_us);
+    let gap_us = START_US + gap_ms.start * MS..START_US + gap_ms.end * MS;
+    sightings
+        .retain(|(_, packet)| packet.segment.sender != hidden || !gap_us.contains(&packet.segment.time_us));
+    let mut shard = Shard::new();
+    shard.tracker.declare_gap(hidden as TapId, gap_us);
+    shard.feed(&sightings);
+    for record in shard.finish(end_us).iter().filter(|record| record.partial_reasons.is_empty()) {
+        let first_ms = (record.first_seen_us - START_US) / MS;
+        let is_right = is_in_reference(record, &complete.iter().collect::<Vec<_>>());
+        assert!(is_right, "the whole record from {first_ms} ms differs: {record:?}");
+    }
+}
+
+/// With nothing missing, the reset makes two connections ambiguous, and one passes that on to a SYN near its numbers.
+#[test]
+fn a_syn_near_a_partial_connections_numbers_begins_a_partial_one() {
+    let mut packets = vec![
+        (0, Side::Low, Flags::FIN, 3_518_065_225, 0, 0),
+        (100, Side::Low, Flags::SYN, 3_498_976_482, 0, 0),
+    ];
+    // They go on until `after_gap` is no longer given.
+    packets.extend((1..20).map(|second| (second * 1_000, Side::Low, Flags::RST, 0, 0, 0)));
+    packets.push((20_000, Side::Low, Flags::SYN, 3_498_996_482, 0, 0));
+    assert_whole_records_are_right(&packets, Side::Low, 0..10);
+}
+
+/// See `journal/bugs/long-property-runs.md`. The gap changes which connection takes a reset, long afterwards.
+#[test]
+#[should_panic(expected = "the whole record from 39611 ms differs")]
+fn what_follows_the_reset_of_a_partial_connection_is_partial_or_right() {
+    use Side::{High, Low};
+    let (ack, syn_ack) = (Flags::ACK, Flags::SYN | Flags::ACK);
+    let packets = [
+        (0, High, syn_ack, 1_876_031_374, 2_824_416_786, 0),
+        (1101, High, ack, 1_876_031_375, 2_824_481_786, 100),
+        (2202, Low, ack, 2_824_481_786, 1_876_031_475, 65_000),
+        (7202, High, ack, 1_876_031_475, 2_824_546_786, 65_000),
+        (11303, High, ack, 1_876_096_475, 2_824_548_235, 1_448),
+        (15304, Low, ack, 2_824_548_235, 1_876_097_923, 100),
+        (18306, High, ack, 1_876_096_475, 2_824_548_235, 1_448),
+        (19409, High, syn_ack, 1_569_443_635, 2_824_416_786, 0),
+        (20409, Low, ack, 2_824_548_335, 1_569_443_736, 65_000),
+        (23610, Low, ack, 2_824_613_335, 1_569_443_736, 1_448),
+        (26611, High, ack, 1_569_443_736, 2_824_616_231, 65_000),
+        (29611, High, ack, 1_569_508_736, 2_824_616_231, 1),
+        (33611, Low, ack, 2_824_613_335, 1_569_443_736, 1_448),
+        (34611, Low, Flags::RST, 2_843_505_528, 0, 0),
+        (35611, Low, Flags::RST, 2_824_416_786, 0, 0),
+        (36611, High, ack, 1_569_508_737, 2_824_616_231, 0),
+        (39611, Low, ack, 2_824_616_230, 1_569_508_737, 1),
+        (39711, High, syn_ack, 1_569_443_635, 2_843_505_528, 0),
+    ];
+    assert_whole_records_are_right(&packets, High, 14_000..19_000);
 }

@@ -1,10 +1,19 @@
 //! What is known of a connection's start, in a few steps whatever its size.
 
+use crosstap_packet::{Flags, Segment};
+
 use super::{Connection, FullState, HalfConnection, SeenFlags};
 
 impl Connection {
+    /// Whether `segment` is a SYN whose record cannot depend on what this connection has missed.
+    pub fn is_apart_from_syn(&self, segment: &Segment) -> bool {
+        segment.flags.any(Flags::SYN)
+            && self.knows_client_isn()
+            && !self.skim(|full| full.has_near_number(segment))
+    }
+
     /// Whether its record has a `client_isn`.
-    pub fn knows_client_isn(&self) -> bool {
+    fn knows_client_isn(&self) -> bool {
         let Ok(full) = self.full() else { return true };
         full.resumed
             .as_ref()

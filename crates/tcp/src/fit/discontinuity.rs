@@ -140,6 +140,11 @@ impl FullState {
         resembles.then_some(if is_first { Resemblance::OtherDirection } else { Resemblance::Overlap })
     }
 
+    /// An ambiguous connection passes its mark on only to a new one whose first segment has such a number.
+    pub fn has_near_number(&self, segment: &Segment) -> bool {
+        self.distances(segment).into_iter().flatten().any(|distance| distance <= IN_SEQUENCE)
+    }
+
     pub(super) fn has_far_number(&self, segment: &Segment) -> bool {
         self.distances(segment).into_iter().flatten().any(|distance| distance > MAX_JUMP)
     }
