@@ -64,7 +64,7 @@ impl RttSample {
 
     /// Whether it times neither a segment nor an early acknowledgement.
     #[inline(always)]
-    pub(super) fn is_free(&self) -> bool {
+    pub fn is_free(&self) -> bool {
         !matches!(self.awaits, Awaits::Ack | Awaits::Data)
     }
 

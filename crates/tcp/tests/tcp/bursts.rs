@@ -315,6 +315,42 @@ fn a_late_mirror_whose_first_copy_was_dropped_marks_the_record_and_heavy_loss_do
     }
 }
 
+/// 100 segments that are lost after the tap, and sent again after a timeout.
+fn resent_flight() -> impl Iterator<Item = Sighting> {
+    [100.0, 400.0].into_iter().flat_map(|ms| (0..100).map(move |at| data(ms + f64::from(at), at)))
+}
+
+#[test]
+fn a_flight_that_is_resent_midway_after_a_timeout_is_no_mirror() {
+    for (headers, acks) in ALL_HEADERS.into_iter().flat_map(|headers| [(headers, 0), (headers, 100)]) {
+        let acks = (0..acks).map(|at| ack(410.5 + f64::from(at), 1 + at));
+        let record = record(&dressed(resent_flight().chain(acks).collect(), headers));
+        assert_eq!(counts(&record.c2s), (200, 20_000, Some(100)), "{headers:?}");
+        assert!(record.partial_reasons.is_empty(), "{headers:?}");
+    }
+}
+
+#[test]
+fn a_late_mirror_whose_first_copy_was_dropped_marks_the_record_though_each_burst_is_acknowledged_before_its_copies()
+ {
+    let sent =
+        Vec::from_iter((0..400).map(|at| data(f64::from(at / 10 * 100) + 0.1 * f64::from(at % 10), at)));
+    let mut sightings = mirrored_late(&sent);
+    sightings.remove(1);
+    sightings.extend((0..40).map(|burst| ack(f64::from(burst * 100 + 10), 10 * (burst + 1))));
+    assert!(record(&sightings).partial_reasons.contains(PartialReason::Overflow));
+}
+
+/// See journal/second-look-tracker.md.
+#[test]
+#[should_panic(expected = "retransmissions pass for old packets")]
+fn a_retransmission_whose_random_ip_id_is_a_little_behind_is_no_copy() {
+    let random_id = |at: u32| ((at * at).wrapping_mul(0x9e37_79b9) >> 16) as u16 | 1;
+    let sightings =
+        after_handshake(resent_flight().zip(1..).map(|(sighting, at)| sighting.id(random_id(at))));
+    assert_eq!(record(&sightings).c2s.retransmissions, Some(100), "retransmissions pass for old packets");
+}
+
 #[test]
 fn an_overtaken_segment_from_before_the_first_one_is_no_copy() {
     for headers in [Headers::Ids, Headers::Timestamps] {

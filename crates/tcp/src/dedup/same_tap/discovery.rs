@@ -82,6 +82,13 @@ impl LatestPacket<'_> {
             && counters.repeated_bytes >= u64::from((self.stream.next - self.stream.start) / 4 * 3)
             && !self.is_older_than(segment)
             && (self.has_newer_headers_than(segment) || !segment.marks.any(Marks::TIMESTAMPS))
+            && !self.may_resend_flight(segment)
+    }
+
+    /// After a timeout, a sender repeats what has not been acknowledged, with nothing new in between. Each repeat frees
+    /// its RTT sample, and only new data takes it again.
+    fn may_resend_flight(&self, segment: &Segment) -> bool {
+        self.sender.sample.is_free() && self.context.ack.is_none_or(|ack| segment.end().is_after(ack))
     }
 
     /// Whether a repeat is the first transmission over again, as when a cell forwards its queue in a handover:
