@@ -22,6 +22,8 @@ impl HalfConnection {
         match segment.sack_end() - segment.sack_start() {
             // A one-byte keep-alive draws a D-SACK too.
             0 | 1 => peer.has(SeenFlags::FIN).into(),
+            // Above the acknowledgement, `sack_end` is that of the SACK block which holds the duplicate.
+            _ if segment.sack_end().is_after(segment.ack()) => 1,
             bytes => self.segments_in_block(bytes - u32::from(has_fin), peer),
         }
     }

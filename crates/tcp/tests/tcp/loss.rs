@@ -376,6 +376,21 @@ fn a_hole_as_old_as_a_short_round_trip_is_unclassified_on_a_path_that_reorders()
     assert_eq!(causes(13.0, 23.0), [2, 0, 0, 2, 0]);
 }
 
+/// The first segment is lost and the fourth was only slow. Its D-SACK ends where the SACK block around it does.
+#[test]
+fn a_dsack_above_a_hole_does_not_report_the_rest_of_its_sack_block() {
+    let sent = (0..20).map(|at| data(100.0 + f64::from(at), at));
+    let recovery = [
+        ack(130.0, 0).sacking(1_100, 1_300, Marks::default()),
+        data(160.0, 3),
+        data(161.0, 0),
+        ack(170.0, 0).sacking(1_300, 1_500, Marks::DSACK),
+        ack(171.0, 20),
+    ];
+    let c2s = record(&dressed(after_handshake(sent.chain(recovery)), Headers::Ids)).c2s;
+    assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(1), Some(1)));
+}
+
 #[test]
 fn one_dsack_reports_all_the_segments_that_its_receiver_merged() {
     // The second size is that of the last segment, and the MSS is unknown if it is zero.
