@@ -23,6 +23,8 @@ The error is now 1,710, and 1,843 on a seed to which nothing was tuned. One to t
 - The cure was thought to need a memory of several packets. It needs no new state.
 - Old timestamps at a tap that trails another prove nothing. Believing them there took the error in `packets` on a leaky series from 32 to 173.
 - Bytes before the stream's start passed for seen, so an overtaken segment there became a copy. The rule for handovers had had that fault since 2c2e303.
+- Three quarters of the bytes also come twice when a lost flight is resent after a timeout. Without counting IP IDs or timestamps, 100 such retransmissions were 75, with `overflow`.
+  The repeat must now follow new data, or be of bytes that are acknowledged. Test: `bursts::a_flight_that_is_resent_midway_…`.
 
 ## Cost
 One more comparison in the fast path, not timed. An ACK that is reordered among a `midstream` direction's first can pass for a copy, and with it the duplicate ACKs of the next 50 ms.
