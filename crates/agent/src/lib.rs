@@ -8,6 +8,7 @@ mod agent;
 mod fleet;
 pub mod history;
 mod link;
+mod link_log;
 mod open_watch;
 mod shared;
 mod source;

@@ -9,6 +9,7 @@ use crosstap_protocol::messages;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::link_log::{LinkLog, Trouble};
 use crate::shared::Shared;
 
 /// A node sends four messages a second, so a link that is silent for this long is dead.
@@ -26,22 +27,22 @@ pub struct NodeSession {
     node: usize,
     /// Whether trouble is logged as a warning. One tap of a process does so, since all would say the same.
     warns: bool,
-    has_warned: bool,
-    /// The kinds of error that were logged since the last link was made.
-    logged: Vec<ErrorKind>,
+    log: LinkLog,
 }
 
 impl NodeSession {
     pub fn new(shared: Arc<Shared>, node: usize, warns: bool) -> NodeSession {
-        NodeSession { shared, node, warns, has_warned: false, logged: Vec::new() }
+        NodeSession { shared, node, warns, log: LinkLog::default() }
     }
 
-    fn log(&mut self, trouble: &str) {
+    fn log(&mut self, trouble: Trouble, text: &str) {
+        if !self.log.handle_trouble(trouble) {
+            return;
+        }
         if self.warns {
-            self.has_warned = true;
-            tracing::warn!(tap = self.shared.name, "{trouble}");
+            tracing::warn!(tap = self.shared.name, "{text}");
         } else {
-            tracing::debug!(tap = self.shared.name, "{trouble}");
+            tracing::debug!(tap = self.shared.name, "{text}");
         }
     }
 }
@@ -70,13 +71,15 @@ impl Session for NodeSession {
             state.buffer.handle_connected(node);
             state.buffer.nodes()[node].name.clone()
         };
-        self.logged.clear();
-        if std::mem::take(&mut self.has_warned) {
-            tracing::info!(tap = shared.name, "connected to node {name}");
-        }
         let ((reader, writer), heard) = (link.split(), Notify::new());
+        let handle_heard = || {
+            heard.notify_one();
+            if self.log.handle_message() && self.warns {
+                tracing::info!(tap = shared.name, "connected to node {name}");
+            }
+        };
         let error = tokio::select! {
-            Err(error) = receive(shared, node, reader, transit_us, &heard) => error,
+            Err(error) = receive(shared, node, reader, transit_us, handle_heard) => error,
             Err(error) = transmit(shared, node, writer, &heard) => error,
         };
         let mut state = shared.state.lock();
@@ -85,15 +88,12 @@ impl Session for NodeSession {
         drop(state);
         shared.changed.notify_all();
         if !is_expected {
-            self.log(&format!("lost node {name}: {error}"));
+            self.log(Trouble::Lost, &format!("lost node {name}: {error}"));
         }
     }
 
     fn handle_connect_error(&mut self, error: io::Error) {
-        if !self.logged.contains(&error.kind()) {
-            self.logged.push(error.kind());
-            self.log(&format!("cannot reach {error}; trying on"));
-        }
+        self.log(Trouble::Unreachable(error.kind()), &format!("cannot reach {error}; trying on"));
         let mut state = self.shared.state.lock();
         if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) {
             state.incompatible_nodes.insert(self.node);
@@ -107,14 +107,14 @@ async fn receive(
     node: usize,
     mut reader: Reader,
     transit_us: u64,
-    heard: &Notify,
+    mut handle_heard: impl FnMut(),
 ) -> io::Result<()> {
     loop {
         let silent = |_| io::Error::other(format!("it has said nothing for {LINK_TIMEOUT:?}"));
         let frame = timeout(LINK_TIMEOUT, reader.recv(MAX_FRAME_BYTES)).await.map_err(silent)??;
         let frame = frame.ok_or_else(|| io::Error::other("it closed the connection"))?;
         shared.handle_message(node, messages::decode(&frame).map_err(io::Error::other)?, transit_us);
-        heard.notify_one();
+        handle_heard();
     }
 }
 
