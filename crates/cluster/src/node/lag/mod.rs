@@ -287,7 +287,13 @@ impl LagTracker {
     /// How much of a record's deadline had gone by at `at`. It runs from when the slowest live tap's
     /// watermark passed `last_seen_us`, or that tap was given up on. Recorded traffic has none.
     pub fn delay_us(&self, last_seen_us: u64, at: SteadyTime) -> u64 {
-        let (index, sent_us) = (self.pass_after(last_seen_us), self.sent_us(last_seen_us));
+        // A review may have come a heartbeat after the news.
+        let sent_us = self.batch_end_us(last_seen_us).saturating_sub(HEARTBEAT_US).max(last_seen_us);
+        self.delay_since_us(self.pass_after(last_seen_us), sent_us, at)
+    }
+
+    /// The time from the pass at `index` until `at`. If nobody saw it come, it is worked back to `sent_us`.
+    fn delay_since_us(&self, index: usize, sent_us: u64, at: SteadyTime) -> u64 {
         let Some(Pass { observation, witnessed, .. }) = self.passes.get(index) else {
             // A shard has the packet, so it was passed, although this node has not heard that.
             let age_us = self.present_us(at).map_or(0, |present_us| present_us.saturating_sub(sent_us));
@@ -302,13 +308,13 @@ impl LagTracker {
     /// that the news took to reach this node, which counts against a record but not against a tap.
     pub fn start_us(&self, last_seen_us: u64, now: BothClocks) -> u64 {
         let index = self.pass_after(last_seen_us);
-        let pass = self.passes.get(index);
-        let delay_us = self.delay_us(last_seen_us, now.steady) + pass.map_or(0, |pass| pass.unheard_us);
+        let (pass, sent_us) = (self.passes.get(index), self.batch_end_us(last_seen_us) - 1);
+        let delay_us =
+            self.delay_since_us(index, sent_us, now.steady) + pass.map_or(0, |pass| pass.unheard_us);
         let heard_us = now.wall_us.saturating_sub(delay_us);
         let is_witnessed = index > 0 && pass.is_some_and(|pass| pass.witnessed);
         let lag_us = self.least_lag_us.filter(|_| !is_witnessed);
-        let start_us =
-            lag_us.map_or(heard_us, |lag_us| heard_us.min(self.sent_us(last_seen_us).saturating_add(lag_us)));
+        let start_us = lag_us.map_or(heard_us, |lag_us| heard_us.min(sent_us.saturating_add(lag_us)));
         // A new cluster can take in a few packets from a clock that is far behind.
         self.unfed_at
             .map_or(start_us, |unfed_at| start_us.max(now.wall_us.saturating_sub(now.steady - unfed_at)))
@@ -329,9 +335,9 @@ impl LagTracker {
         self.least_lag_us = self.least_lag_us.into_iter().chain(lag_us).min();
     }
 
-    /// When a punctual tap's watermark passes a packet: at the end of its batch. This errs early by a heartbeat.
-    fn sent_us(&self, seen_us: u64) -> u64 {
-        (Grid::new(self.step_us).floor(seen_us) + self.step_us).saturating_sub(HEARTBEAT_US).max(seen_us)
+    /// When a punctual tap's watermark passes a packet: at the end of its batch.
+    fn batch_end_us(&self, seen_us: u64) -> u64 {
+        Grid::new(self.step_us).floor(seen_us) + self.step_us
     }
 
     fn pass_after(&self, capture_us: u64) -> usize {

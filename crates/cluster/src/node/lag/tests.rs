@@ -233,3 +233,49 @@ fn lag_is_measured_against_the_foremost_right_clock_even_if_most_taps_trail() {
     assert_eq!(lags.front_us(cluster, Some(watermark_us)), Some(watermark_us));
     assert_eq!(lags.front_us(cluster, Some(watermark_us - 1)), Some(typical_us));
 }
+
+/// All nodes are down from the 20th second to the 34th. The taps' batches are of 2 s, and `lag_us` says how long after
+/// its end, in seconds, each is sent. Returns by how many milliseconds the deadline of a packet is then dated early.
+fn early_after_restart_ms(lag_us: fn(u64) -> u64, seen_s: u64) -> i64 {
+    let mut cluster = Listener::new().cluster;
+    cluster.layout.step_us = DEFAULT_BATCH_US;
+    let sent_us = |end_us: u64| end_us + lag_us(end_us / SECOND);
+    let clocks = |us| BothClocks { steady: SteadyTime::ZERO + us, wall_us: OFFSET_US + us };
+    let run = |from_s, until_s, least_lag_us| {
+        let mut lags = LagTracker::new(MAX_LAG_US);
+        lags.wake(clocks(from_s * SECOND).steady);
+        lags.sync(&cluster, clocks(from_s * SECOND).steady);
+        lags.inherit_least_lag(least_lag_us);
+        for now_us in (from_s * SECOND..until_s * SECOND).step_by(HEARTBEAT_US as usize) {
+            let ends_us = (0..now_us).step_by(DEFAULT_BATCH_US as usize);
+            let end_us = ends_us.filter(|&end_us| sent_us(end_us) <= now_us).max().unwrap();
+            let (watermark_us, watermark_age_us) = (OFFSET_US + end_us, now_us - sent_us(end_us));
+            for tap in 0..3 {
+                let beat = Heartbeat { watermark_us, watermark_age_us, ..Default::default() };
+                lags.handle_heartbeat(&cluster, clocks(now_us).steady, tap, beat);
+            }
+            lags.review(&cluster, clocks(now_us).steady, true);
+        }
+        lags
+    };
+    let least_lag_us = run(1, 20, None).renew_least_lag(OFFSET_US + 2 * SECOND, clocks(20 * SECOND));
+    let start_us = run(34, 40, least_lag_us).start_us(OFFSET_US + seen_s * SECOND, clocks(40 * SECOND));
+    let true_us = OFFSET_US + sent_us((seen_s * SECOND + 1).next_multiple_of(DEFAULT_BATCH_US));
+    (true_us as i64 - start_us as i64) / MILLISECOND as i64
+}
+
+#[test]
+fn a_restart_moves_no_deadline_of_steady_taps() {
+    for seen_s in 2..38 {
+        assert_eq!(early_after_restart_ms(|_| 0, seen_s), 0, "{seen_s}");
+        assert_eq!(early_after_restart_ms(|_| 130 * MILLISECOND, seen_s), 0, "{seen_s}");
+    }
+}
+
+/// No node heard that batch being sent, and a tap tells only the age of its newest watermark.
+#[test]
+#[should_panic(expected = "dated 1000 ms early")]
+fn a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage() {
+    let early_ms = early_after_restart_ms(|end_s| if end_s == 24 { SECOND } else { 0 }, 23);
+    assert!(early_ms == 0, "dated {early_ms} ms early");
+}
