@@ -116,7 +116,7 @@ Four faults came out of these seeds. The first could also make records late.
 |---|---|---|
 | 4,501,049 | Beside a tap that is 8 s late, a moved shard lacks 8 s of the cut-off taps. They were judged by their watermarks, and named 13 s after the cut. | A silent tap is judged by the slowest shard's position. |
 | | A steadily late tap was named while another held the shards up, and a tap of an earlier wait stayed named. | Of the taps that are heard, only the slowest is behind. A shard that stands for one tap forgets the others. |
-| 2, with [another budget](experiments/delta-reserve.patch) | A lone node woke to heartbeats that were 14 s old. Their links were dead, but their clocks voted for 5 s and won. Fresh watermarks were then cut back as future ones. | The clock of a link that closes just after a pause is forgotten (71533ed). |
+| 2, with another budget | A lone node woke to heartbeats that were 14 s old. Their links were dead, but their clocks voted for 5 s and won. Fresh watermarks were then cut back as future ones. | The clock of a link that closes just after a pause is forgotten (71533ed). |
 | 800,014 and 4,800,349, once records were due at 25 s | A new agent's first watermark took the node's present up to 1.4 s ahead. | Nothing is due before its age by the wall clock allows (70968d5). |
 
 Seed 4,950,750 with batches of 250 ms gave a late tap up too soon. It was cut off during the lone node's pause, and the last heartbeat that had waited for the node was 2 s older than the cut.

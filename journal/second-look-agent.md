@@ -18,7 +18,7 @@ An independent review reran the reproductions with real processes, and tried wha
 
 With two of three voters gone, `abandon` said that everything had a readable copy, and exited with 0. Only a leader knows that, and the command now fails and says so.
 
-While a node waits to join, it closes each link at once, and an agent logs ten lines a second about it. That was left as it is.
+While a node waits to join, it closes each link at once, and an agent logged ten lines a second about it. That is [fixed](bugs/log-of-a-node-that-waits.md).
 
 ## The changed tests
 - **The fault test's `Spool` check** reads `doubtful` files with `lost` ones, and still wants each refused slice exactly once. It does not check which kind a slice is in. A test in `crates/protocol` does.
