@@ -4,7 +4,7 @@
 
 **Cause.** Not traced in those runs. A node then dated deadlines that it had not witnessed by what it heard afterwards, which [has since changed](../counting-late-records.md#what-no-node-witnessed).
 
-**No further fix.** It did not recur on three real nodes with two live taps, 10,000 packets/s and 3,125 records. The sink's figures are from its files' times, counted from the end of each record's last batch.
+It did not recur on three real nodes with two live taps, 10,000 packets/s and 3,125 records. The sink's figures are from its files' times, counted from the end of each record's last batch.
 
 | Fault | Late by `status` | By the sink | Worst delay by `status` | By the sink |
 |---|--:|--:|--:|--:|
@@ -24,7 +24,24 @@ Each ran once, and none at the first runs' load.
 | All nodes stopped for 8 s, and started 6 s apart | 3,317 | 3,317 | 39.17 s | 38.91 s |
 | The leader's port blocked for 45 s | 0 | 0 | 19.93 s | 19.93 s |
 
-After a restart, `status` dated the deadlines a quarter of a second early. That is the error towards late which the manual allows where no node saw them begin. But a batch's records share a deadline,
-so they all change sides together: in the first row, the 1,268 others reached the sink in their last 0.1 s. No run counted too few.
+After a restart, `status` dated the deadlines a quarter of a second early. A batch's records share a deadline, so they all change sides together:
+in the first row, the 1,268 others reached the sink in their last 0.1 s.
 
-**Tests.** `outages_of_the_sink_and_of_all_nodes_are_counted_as_the_sink_shows_them` and its neighbours in `tools/sim/src/lateness.rs`, which existed.
+**Cause of that.** A deadline that no node saw begin is worked back to the end of its batch, plus the taps' lag. One heartbeat was taken off as a margin, in case the node had
+heard late. But heartbeats say how old their watermark is, and the lag allows for that already.
+
+**Fix.** The margin is gone from the count. The decision to export early does not use the watermark's age, and keeps it. With all three nodes killed for 14 s at 20,000 packets/s, once each:
+
+| | Late by `status` | By the sink | Worst delay by `status` | By the sink |
+|---|--:|--:|--:|--:|
+| Before | 255 | 255 | 32.355 s | 32.102 s |
+| After | 129 | 129 | 31.713 s | 31.709 s |
+
+**Cost.** The count has less margin towards late. A batch that arrives within a few milliseconds of its deadline can fall on either side, as it can without a restart.
+
+**Still open: a lag that varies.** A commit stores only the least lag, and a heartbeat has only the age of the newest watermark. If a tap sent one batch later than the others while all nodes were down,
+the restarted nodes get the same state and heartbeats as if it had been punctual. They date that batch early by the difference, and may count it as late. To know better, taps would have to keep and send the time of
+every batch, and commits to store those of the open records.
+
+**Tests.** In `crates/cluster/src/node/lag/tests.rs`, `a_restart_moves_no_deadline_of_steady_taps` is 250 ms off without the fix.
+`a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage` is an expected failure. `tools/sim/src/lateness.rs` holds the count against the sink.
