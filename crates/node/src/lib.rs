@@ -58,7 +58,7 @@ use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
 /// How many deltas are read to tell whose an earlier release's data directory is.
-const DELTAS_SAMPLED: usize = 256;
+const DELTAS_SAMPLED: usize = 4096;
 
 pub struct NodeOptions {
     pub config: Config,

@@ -122,7 +122,7 @@ impl Store {
         places.into_iter().find_map(|(key, place)| self.read_place(key, place).ok()?)
     }
 
-    /// Reads the deltas one by one, the largest first.
+    /// Reads the deltas one by one, those that were stored last first.
     pub fn deltas(&self) -> impl Iterator<Item = (ShardId, Bytes)> {
         let mut deltas = Vec::new();
         for (&key, places) in self.places().iter() {
@@ -131,7 +131,7 @@ impl Store {
                 Content::File(_) => None,
             }));
         }
-        deltas.sort_by_key(|(.., place)| Reverse(place.len));
+        deltas.sort_by_key(|&(_, (_, pack), place)| Reverse((pack, place.len)));
         deltas
             .into_iter()
             .filter_map(|(shard, key, place)| Some((shard, self.read_place(key, place).ok()??.bytes)))

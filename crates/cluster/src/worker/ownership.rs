@@ -12,7 +12,12 @@ use crate::state::{ClusterState, ShardMode};
 /// Under another key, all of so many connections would be in their shards once in 2^32 times at most.
 const PROOF: usize = 32;
 
+/// What fits under another key less than once in so many times is not put down to chance.
+const CHANCE: u64 = 1 << 20;
+
 /// Whether the connections in `deltas` are in the shards that `hash_key` gives them. `None` if they are too few to tell.
+///
+/// The newest come first. Earlier releases founded a cluster over another's deltas, and kept those.
 pub fn is_sharded_under(
     hash_key: [u8; 16],
     cluster: &ClusterState,
@@ -28,7 +33,8 @@ pub fn is_sharded_under(
         };
         for key in shard.tracker.some_keys() {
             if sharding.shard_of(&key) != id.0 {
-                return Some(false);
+                let odds = u64::from(cluster.layout.shards).saturating_pow(fitting.len() as u32);
+                return (odds < CHANCE).then_some(false);
             }
             fitting.insert(key);
             if fitting.len() == PROOF {
