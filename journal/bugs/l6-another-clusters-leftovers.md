@@ -11,16 +11,20 @@
 A flag for founding anew was rejected: left in a unit file, it would switch the check off for good.
 
 An earlier release's directory names no cluster, but its connections do: each lies in the shard that the cluster's secret key gives it. The node
-reads its largest deltas, refuses at the first misplaced connection, and adopts the directory after 32 that fit. With fewer it goes by the markers
+reads up to 4,096 of its newest deltas, refuses at a misplaced connection unless more have fitted than chance explains, and adopts the directory after 32 that fit. With fewer it goes by the markers
 in the sink that it last used. If those do not tell either, it runs, and is judged at a later start. State without connections does not depend on the key.
 
 **Failed attempts.** The markers alone did not cover S3, and `init` on the old sink added the new cluster's, which then got the directories.
+Reading the largest deltas locked a cluster out of its own directories, if an earlier release had founded it over another's pieces: those can stay on the disk.
 The founder also replaced `init`'s marker, which it cannot do to another user's in a sticky directory.
 
 **Still open.** `init` marks no empty mount point that `/etc/fstab` lists. One that is bare at `init` and is mounted by hand or by a mount unit
 is taken for the sink: it is an empty directory on the host's disk, exactly like one that was made for the records. Refusing both would stop every first start after
 `mkdir` and `init`. The packaged unit waits for the mounts of `/srv/crosstap`, and nodes on other hosts do not confirm such a sink.
 The expected failure is `init_marks_no_directory_that_is_to_be_mounted_by_hand`.
+
+A cluster that an earlier release founded over another's pieces, and that has stored next to no connections since, is still refused. Its pieces look
+exactly like the other cluster's directory. The expected failure is `a_cluster_that_has_stored_nothing_over_anothers_pieces_keeps_its_data_directory`.
 
 **Cost.** A first start needs its sink. One whose sink is an empty local directory that `init` did not see needs a `touch`.
 

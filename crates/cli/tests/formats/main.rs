@@ -195,27 +195,41 @@ fn a_data_directory_is_refused_under_other_credentials_whatever_its_sink_shows()
     }
 }
 
+/// Starts a node of the samples `own` that has the pieces of `other` from before, and its own if it `has_stored` any.
+fn start_over_leftovers(own: &str, other: &str, has_stored: bool) -> Result<(), String> {
+    let (_turn, samples) = (Samples::take_turn("cluster"), Samples::copy(own));
+    let pieces = samples.0.path().join("cluster/data/n1/pieces");
+    let packs = |dir: &Path| Vec::from_iter(dir.read_dir().unwrap().map(|file| file.unwrap().path()));
+    for path in packs(&pieces) {
+        let pack: u64 = path.file_stem().unwrap().to_str().unwrap().parse().unwrap();
+        let later = pieces.join(format!("{}.bundle", pack + 1_000_000));
+        if has_stored { std::fs::rename(path, later) } else { std::fs::remove_file(path) }.unwrap();
+    }
+    for path in packs(&Path::new(SAMPLES).join(other).join("cluster/data/n1/pieces")) {
+        std::fs::copy(&path, pieces.join(path.file_name().unwrap())).unwrap();
+    }
+    let mut node = Job::start(&mut samples.command("node --name n1 --memory 256MiB --workers 2"));
+    let began = Instant::now();
+    while !node.has_printed("is listening on") {
+        if !node.is_running() || began.elapsed() > LIMIT {
+            return Err(node.process.output());
+        }
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
 #[test]
 fn a_cluster_that_was_founded_over_anothers_pieces_keeps_its_data_directory() {
-    let _turn = Samples::take_turn("cluster");
-    for (own, other) in [("v1", "v2"), ("v2", "v1")] {
-        let samples = Samples::copy(own);
-        let pieces = samples.0.path().join("cluster/data/n1/pieces");
-        let packs = |dir: &Path| Vec::from_iter(dir.read_dir().unwrap().map(|file| file.unwrap().path()));
-        for path in packs(&pieces) {
-            let pack: u64 = path.file_stem().unwrap().to_str().unwrap().parse().unwrap();
-            std::fs::rename(path, pieces.join(format!("{}.bundle", pack + 1_000_000))).unwrap();
-        }
-        for path in packs(&Path::new(SAMPLES).join(other).join("cluster/data/n1/pieces")) {
-            std::fs::copy(&path, pieces.join(path.file_name().unwrap())).unwrap();
-        }
-        let mut node = Job::start(&mut samples.command("node --name n1 --memory 256MiB --workers 2"));
-        let began = Instant::now();
-        while !node.has_printed("is listening on") {
-            assert!(node.is_running() && began.elapsed() < LIMIT, "{}", node.process.output());
-            std::thread::sleep(Duration::from_millis(20));
-        }
-    }
+    start_over_leftovers("v1", "v2", true).unwrap();
+    start_over_leftovers("v2", "v1", true).unwrap();
+}
+
+/// An open bug: see journal/bugs/l6-another-clusters-leftovers.md.
+#[test]
+#[should_panic(expected = "a cluster with other credentials")]
+fn a_cluster_that_has_stored_nothing_over_anothers_pieces_keeps_its_data_directory() {
+    start_over_leftovers("v2", "v1", false).unwrap();
 }
 
 /// Covers the Raft log and snapshot, the bundles, the open connections in them, the outbox and a file's feed id.
