@@ -27,3 +27,11 @@ processes was made once, on a busy host. The nine scripts that first showed thes
 - `disks::slow` holds up the same calls for as long, and still demands that one was held up.
 - The hung disk's scenario does not demand that the node is fenced. It demands the promise: no late record, and no other node fenced.
 - Seed 4340618's excuse is a rule that the protocol states, and holds only if no heartbeat of the tap has arrived since the restart.
+
+## A third look, at these changes
+Their diffs were read and their tests run, with no new run of real nodes. Nothing was found.
+
+- The boot rule's floor differs from 0209a84's only in H11's third fix. Leaving out the asker's vote decides as 0209a84 did for a disk that had lost it, and the floor is no lower.
+- New copies wait as long as in 0209a84. The deleted test demanded the longer wait, and its successor demands two copies of everything.
+- The model's new trace is stricter than the two tests that it replaced: it demands the wait, and shows the loss without it.
+- Seed 4501049 passes, and its fix changed no check.

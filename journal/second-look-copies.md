@@ -19,3 +19,15 @@ An independent review tried to break these fixes with real processes. Each bug's
 
 Five kinds of test had never been seen to fail: those of a hung Raft log, an unreadable copy, changing voters, data directories and stale objects.
 Each fails with its fix switched off.
+
+## A third look, at these fixes
+
+| Fix | What was tried | Result |
+|---|---|---|
+| A directory's owner | ea96e91 and 0209a84 each found a cluster over another's pieces, take traffic, and are upgraded. | **Fixed:** all three nodes refused their own directories. One that has stored nothing since [still does](bugs/l6-another-clusters-leftovers.md). Other credentials are refused as before. |
+| `abandon` when idle | Two of five nodes of a finished cluster stop, and return. | It shows `STOPPED` and is not ready meanwhile. Afterwards there is nothing to abandon. |
+| `/etc/fstab` | Read only. | `init` resolves every listed mount point, so an unrelated one that hangs might hold it up. That was not tried. |
+| The data alarm | Read, and its tests run. | Nothing found. |
+| [A live replay](bugs/w1-recording-among-live-taps.md) | On the taps of a killed replay, a running agent, a stopped one, and one that was retired. | It takes over only from the replay. A retired tap needs `add-tap` first, as the message says. Beside refused taps, it still plays and finishes its new ones. |
+
+Each of the 18 expected failures of that moment names its message, and failed with it in five or six runs on an overloaded host. None asserts on elapsed time.

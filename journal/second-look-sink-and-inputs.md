@@ -26,3 +26,7 @@ one fix that was incomplete.
 - **T2.** As strict. The checker must find no late arrival in the honest evidence and one in the tampered, and the honest run is still
   judged as before.
 - **The sink's six.** Each follows an intended change, and keeps its expectations or adds to them.
+
+## A third look
+The fixes for the slow sink and the console's start were read, their tests run, and a console started on a cluster without a sink. Nothing was found, and no test
+was loosened. A sink that takes over 30 s to read a mark is still never confirmed, by the code; that was not run.
