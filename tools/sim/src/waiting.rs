@@ -154,6 +154,25 @@ fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
 }
 
 #[test]
+#[should_panic(expected = "the lost stores made records late")]
+fn a_node_may_lose_all_answers_to_its_stores_while_a_tap_falls_behind() {
+    let late_records = |at_ms| {
+        let cut =
+            Fault { at_us: at_ms * MILLISECOND, for_us: SECOND, ..fault(&(Kind::OneWay, Some(1), 0, 0)) };
+        let faults = vec![fault(&(Kind::TapVeryLate, Some(0), 22, 1)), cut];
+        let profile = "carrier,packets=20,data=30%,taps=3,pps=200,duration=50s".into();
+        let scenario = Scenario { sites: 3, profile, storm: true, faults, ..Scenario::calm(1, 3, 3, 6) };
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run().unwrap();
+        world.raft.cluster.totals.late_records
+    };
+    for at_ms in (33_500..36_000).step_by(250) {
+        assert_eq!(late_records(at_ms), 0, "the lost stores made records late, at {at_ms} ms");
+    }
+}
+
+#[test]
 fn a_site_cut_beside_a_late_tap_keeps_the_deadline() {
     // The site's nodes have not committed the last 8 s of its taps.
     assert_only_early(play(&[(Kind::TapVeryLate, Some(0), 7, 1), (Kind::CutSite, Some(1), 51, 20)]));
