@@ -1,6 +1,6 @@
 # Accuracy, scenario by scenario
 
-The full tables of commit 8899978. The [manual's totals](../docs/accuracy.md) are of a [later set](#three-commits-on-one-new-set). At a857f64 the fresh captures' errors are the same but for
+The full tables of commit 8899978. The [manual's totals](../docs/accuracy.md) are of a later set. At a857f64 the fresh captures' errors are the same but for
 `reorder-and-loss` (62 retransmissions), the RTT under `spraying` (94.5%) and the `lost_` columns. The altered captures' newer figures are in
 [copies](telling-copies.md#tracing-the-rest-155a91a-23943c5) and [round trips](timing-round-trips.md).
 
@@ -80,6 +80,46 @@ the false loss between sprayed taps from 22 to 9. Two figures there are worse th
 1,974, and with merged frames, 16 for 14.
 
 A first try made all 20 scenarios at once on three cores, and only 86% of its RTTs were close. Five at a time gave 98.7%.
+
+## The last set with folding
+
+Seeds 6101 to 6103, at 7a11832, and at 78f12a9 for the uploads.
+
+| 11,125 connections | truth | crosstap's error | tshark's | tcptrace's |
+|---|--:|--:|--:|--:|
+| retransmissions | 20,834 | **324 (1.6%)** | 567% | 567% |
+| the same, without the six scenarios with copies or clock offsets | 16,326 | 2.0% | 41% | 59% |
+| spurious ones, where not null; their truth is the retransmissions less the losses | 2,361 | 792 | | |
+| reordered segments, where not null; 317 sprayed directions are null | 1,954 | 84 | 61,134 | 23,682 |
+| `lost_before_tap` | 9,669 | 453 | | |
+| `lost_between_taps` | 1,034 | 0 | | |
+| `lost_after_tap`, where it is not null | 6,733 | 227 | | |
+| bytes | 1.6 G | 0 | | |
+
+Every connection has exactly one record, and none is partial. Most of the other tools' error comes from copies and clock offsets, which they
+do not expect. Most of crosstap's is [loss that leaves no trace](../docs/record.md#limits).
+
+`rtt_min_us` is within 10% or 2 ms of the client kernel's minimum for 98.9% of established connections in the worst run. For uploads through a
+queue, `rtt_mean_us` is 17% off the kernel's smoothed RTT with TCP timestamps, and 66% below it without.
+
+## Two sets without folding
+
+Seeds 9401 to 9403 showed [a fault in counting D-SACKs](bugs/w5-dsack-of-several-segments.md), which the totals hid: other scenarios had gained more than three had lost.
+It took the gate's list of spoiled counts to see it. Since the fix was made on that set, the manual's figures are of another, seeds 9501 to 9503.
+
+| error in seeds 9401 to 9403 | truth | 0209a84 | before that fix | e961ec6 |
+|---|--:|--:|--:|--:|
+| retransmissions | 18,891 | 334 | 334 | 334 |
+| spurious ones | 2,071 | 716 | 710 | 664 |
+| reordered | 1,828 | 68 | 68 | 68 |
+| `lost_before_tap` | 8,955 | 628 | 628 | 628 |
+| `lost_between_taps` | 722 | 0 | 0 | 0 |
+| `lost_after_tap` | 6,396 | 300 | 285 | 247 |
+| bytes | 1.5 G | 1,143 | 1,143 | 1,143 |
+
+In each build, two of the 11,130 connections are split into partial records in `capture-gaps`, and there are three stray `midstream` records behind the NAT. The worst run has 96.2% of its RTTs close.
+
+Each build's sink was scored with `check`, and the nulls were counted with DuckDB. Only one column's nulls differ: the list `c2s_lost_between` is null in 8 more records of this set, and in 12 more of the manual's.
 
 ## The lab captures
 

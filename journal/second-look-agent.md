@@ -23,3 +23,16 @@ While a node waits to join, it closes each link at once, and an agent logged ten
 ## The changed tests
 - **The fault test's `Spool` check** reads `doubtful` files with `lost` ones, and still wants each refused slice exactly once. It does not check which kind a slice is in. A test in `crates/protocol` does.
 - **The simulator's recorded tap** among live ones must now be turned away, as the fix intends. Only that tap may have a gap for all time, and the new `Mixed` check holds on every seed.
+
+## A look at this review's own fixes
+Another independent review tried these.
+
+| fix | tried | what happened |
+|---|---|---|
+| Captures that stop apart | Nine fresh scenarios, whose taps all stop at one instant, at three points each | No tap is called missing. |
+| | Two taps in series stop 0.5 s early, or one of two sprayed taps does, under one connection | The first is marked. The second is marked only if the segment that is acknowledged last is among those missed. Otherwise the record is whole, and `gap_bytes` has the missed bytes, as at 0209a84. |
+| A rotation's counter | Three kinds of consecutive names, complete and with 5 s lost at the change of file | Whole, and partial, as they should be. |
+| Spool files | 1,000 writes while a loop moves the files to another file system with `mv`, `cp` and `rm`, or `tar --remove-files`, or only reads them | All 1,000 were kept each time. |
+| | The same with `mv` of the whole folder | One write found the folder gone, and its packets were counted as unspooled. The manual speaks only of moving files. |
+
+By reading: an agent that is killed while it makes a file leaves a hidden one of at most one entry, which `analyze DIR` and `--spool-size` leave out.

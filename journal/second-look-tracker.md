@@ -40,3 +40,20 @@ no healthy link, and `lag` has its loss in the right minute. `nat`, `synproxy` a
 - The 4 GiB stream that resumes now has ACKs. Without them it passes a bound, and its assertions are unchanged.
 - `run_booking` keeps all its checks. Only the new hostile test leaves one out.
 - The tests of bursts keep their expectations without folding, and two comparisons became fixed values. The fault test's `is_among` is as strict for whole packets.
+
+## A look at this review's own fixes
+Another independent review tried sound input on them, beside 0209a84.
+
+| fix | what was tried | what happened |
+|---|---|---|
+| Late mirrors midway | No mirror; 100 segments are lost, and resent after a timeout | **Broken** without counting IP IDs or timestamps: 75 retransmissions, and `overflow`. [Mended](bugs/r5-late-mirror-midway.md). The gate's figures did not change. |
+| | Nine fresh scenarios, with each connection cut at a random packet, twice | No `overflow`. Up to 0.2% of the packets differ from 0209a84's count, either way. |
+| Mirrors after a pause | A prompt and a late mirror with 1% loss, alone and before a plain tap, with three kinds of headers | All 12 are exact and whole. |
+| A direction that is taken over | Its test, on the merged code | **It failed.** [The input was at fault](bugs/w6-missing-time.md). |
+| | The new tap stops at once, or 0.5 or 3 s early | Marked. |
+| | The route returns, and a last segment is dropped | **A false gap,** [open](bugs/w6-missing-time.md). |
+| W5 | Fresh captures with reordering or spraying | **Broken:** up to 17 losses of a direction counted as spurious. [Mended](bugs/w5-dsack-of-several-segments.md). |
+
+**Open: random IP IDs.** Without timestamps, a repeat whose ID is up to 2,048 behind the latest passes for a segment that a handover forwarded. A random ID is so in 3% of cases.
+Of 100 segments that were resent after a timeout, 0 to 6 were dropped as copies, in a whole record. 0209a84 counted all. Leaving out senders whose IDs skip would also
+leave out those with one counter for several connections, so it was not tried. `bursts::a_retransmission_whose_random_ip_id_…` is expected to fail.
