@@ -49,3 +49,23 @@ A node that has heard none since it started still has only its own. Test: `laten
 
 **In 3830371 the checker was wrong,** and the clock had no part. One tap had a lull of 1.3 s, and held its watermark for 0.86 s to see whether its mirror
 had gone dark. A deadline runs from the watermark, but the checker took that to be punctual. It now notes when each held batch was let go.
+
+## Seed 1860614: the input ended twice
+It fails as `SilentlyWrong`, on 6bbc475 and a72db07. All taps read recordings. One was retired and the others finished, so a connection was rightly closed as
+`end_of_feed`. Then the retired tap was added again, and sent three more of its packets. The reference knows only that last end. This is the false alarm of
+[seed 1701399](w15-silently-wrong-seeds.md), and the checker was again left as strict as it is.
+
+## The last runs
+N is each of the six families' first digit, 0 to 5.
+
+| build | seeds | result |
+|---|---|---|
+| 6bbc475 | simulator, N860000 + 1,100 | 6,599 pass, and 1860614 fails |
+| between that and a72db07 | simulator, N861100 + 100, for N up to 2 | pass |
+| a72db07 | simulator, N870000 + 100 | pass |
+| 24d41ff | simulator, N880000 + 30 | pass |
+| a72db07 | `crates/tcp`, 2,000 seeds | pass |
+| a72db07 | `crates/conntrack`, 2,000 seeds | 103 of 105 tests pass. `schedule::what_an_eviction_…` and `tap::every_sighting_…` were stopped unfinished, and pass with their default seeds |
+
+An independent review read four fixes, and found no fault. It ran only existing tests, with these seeds: the time of day and the two restarts above,
+[the guessed shift](guessed-shift.md), and [joined rows](joined-rows-that-differ.md), where it compared the view's choices of a piece with the program's.
