@@ -10,6 +10,7 @@ It ran on a 32-core AMD EPYC virtual machine that was full of other work. No lim
 |---|---|---|---|
 | 1. The whole suite, `--jobs 12`: 1,234 M packets and 16 M records | fa78b68, with the check of pauses | 4, shared with compilers; 6 after seven minutes | 85 of 93 |
 | 2. Those eight, `--jobs 5` | the same | 4 | 8 of 8 |
+| 3. The whole suite, `--jobs 17`: as many packets and records | 108a093 | 8 | 93 of 93 |
 
 From its fourth minute on, run 1 had a higher priority than the compilers, and a scenario that was only checking its evidence had a lower one than the live clusters. So had the later runs.
 
@@ -30,7 +31,7 @@ same four cores, by mistake with an equal share: `nice` does not rank across ses
 29 to 33%, and the taps made their own batches up to 1.4 s late. The stall ended when the scripts were given a lower share.
 
 **The three failovers of 4.3 and 4.4 s came after that stall, and are the cluster's own rule.** Each was of a node that was cut off from the taps. For a minute after an owner has missed a tap and heard it again,
-such a node [gets 2 s more](recovery-traffic.md), and all three cuts came within that minute. So with stuttering links this one failover takes over 4 s. Otherwise it took 2.3 to 2.8 s.
+such a node [gets 2 s more](recovery-traffic.md), and all three cuts came within that minute. So with stuttering links this one failover takes over 4 s. Otherwise it took 2.3 to 3.1 s.
 
 **The late count** is of records from the start of the tap's pause, which ended during the stall. A node that has not run for a second dates what it did not witness early, and `status` then errs towards late,
 as [promised](../docs/promises.md#when-records-are-late). That fits the figures, but no log shows such a pause.
@@ -44,20 +45,21 @@ The three scenarios that [failed at 7627dda](#pauses-that-ended-early) passed. A
 
 ### Times
 
-From run 1, and from run 2 for the eight that failed.
+From run 3. No check limits the time without answers in the fourth to sixth rows.
 
 | Fault | No answers, s | Worst delay, s |
 |---|--:|--:|
-| Nothing | 2.3 | 20.9 |
-| A node killed, restarted, paused or cut off, also in series | 2.1 to 2.8 | 23.2 |
-| A node killed in a SYN burst, with too little memory | 2.2 to 3.0 | 23.2 |
-| A blocked port, a cut from some peers, a crash loop or a hung disk | 2.3 to 5.1 | 25.5 |
-| A slow, stuck or full disk | 3.0 to 3.9 | 22.8 |
-| A tap and a node die | 2.8 to 3.7 | 24.6 |
-| A site and its taps cut off for 20 s | 20.0 | 27.5 |
-| The same for 70 s, during the stall of run 1 | 25.3 | 33.1 |
-| All nodes dead for 12 s | 13.6 to 13.9 | 33.8 |
-| The sink down for 25 s | 2.1 to 2.5, or 21.0 with a full outbox | 45.5 |
+| Nothing | 2.3 | 20.8 |
+| A node killed, restarted, paused or cut off, also in series | 2.1 to 3.1 | 23.4 |
+| A node killed in a SYN burst, with too little memory | 2.4 to 3.5 | 23.7 |
+| A blocked port, a cut from some peers, a crash loop or a hung disk | 2.4 to 6.6 | 25.6 |
+| A slow, stuck or full disk | 2.9 to 4.0 | 22.8 |
+| A tap and a node die | 2.7 to 3.8 | 24.6 |
+| A site and its taps cut off for 20 s | 19.5 to 20.0 | 27.8 |
+| The same for 70 s | 24.8 | 27.9 |
+| A tap stalled for 12 to 50 s, with the default `max-lag` | 12.4 to 24.4 | 28.8 |
+| All nodes dead for 12 s | 12.9 to 14.0 | 33.1 |
+| The sink down for 25 s | 2.1 to 2.4, or 21.3 with a full outbox | 45.6 |
 
 ### The scripts that showed the bugs
 
@@ -74,6 +76,9 @@ Each of the [bugs](bugs/) that had a script of real processes or files was tried
 | [H15](bugs/h15-many-shards.md), 65,535 shards | On the same two cores nodes missed their reports before the crash, and commits stood for 120 s. | It passes alone on four. |
 
 The two scripts of [S3](bugs/s3-retired-key.md) speak an older protocol, so their passing shows nothing.
+
+Two runs of real Linux TCP were repeated at 108a093. A link that died and was rerouted kept its dead spell, and its backup got no loss. With one tap dead and another
+blinking, the asymmetry and the loss rate were null where over a tenth was left out, and the bounds held the true share of about 75%.
 
 ## At 7627dda
 
