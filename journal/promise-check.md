@@ -54,7 +54,7 @@ They are for 855d8e4, unless a row names another commit.
 | P28 | Ambiguity and limits | held | `verify` on `nat`; random segments on one key |
 | P29 | Exact sightings, and nulls | held | `verify`; own count of frames |
 | P30 | The memory budget | held | peaks of 74 in 96 MiB (3540ccc) and 77 in 80 MiB (3ddf449) |
-| P31 | Half-open ones go first | held | a burst evicted 1.2 M, none established (73f877f) |
+| P31 | Half-open ones go first | held | a burst evicted 1.2 M, none established |
 | P32 | After an eviction | held | as P5 |
 | P33 | The guide's sizes | held | first row only, at the 288 MiB that it now advises, not 256 (fe9b77f); a small budget is refused |
 | P34 | Even shards | held | `nat` and `collide` |
@@ -122,6 +122,7 @@ They are for 855d8e4, unless a row names another commit.
 | e30c3e5 | 2 histories, a soak, 1 command | none |
 | 73f877f | 53 histories, 22 commands | P10. The marker's mode. A link's loss of 140 for 141: the last lay in time that the report leaves out for a gap |
 | 855d8e4 | 58 histories, 22 commands | P15, three times. The three below |
+| e1a8da4 | 5 histories, 4 commands | P22 again: 1,420 counted, none late |
 
 - `set-lag` once showed 375 records 41 s late, in three runs. The agent was frozen just as it had written a batch to its history, probably before it sent it, and then
   the deadline had not begun. That is not proved. Three runs that freeze it in mid-batch had none late.
