@@ -54,6 +54,4 @@ Another independent review tried sound input on them, beside 0209a84.
 | | The route returns, and a last segment is dropped | **A false gap,** [open](bugs/w6-missing-time.md). |
 | W5 | Fresh captures with reordering or spraying | **Broken:** up to 17 losses of a direction counted as spurious. [Mended](bugs/w5-dsack-of-several-segments.md). |
 
-**Open: random IP IDs.** Without timestamps, a repeat whose ID is up to 2,048 behind the latest passes for a segment that a handover forwarded. A random ID is so in 3% of cases.
-Of 100 segments that were resent after a timeout, 0 to 6 were dropped as copies, in a whole record. 0209a84 counted all. Leaving out senders whose IDs skip would also
-leave out those with one counter for several connections, so it was not tried. `bursts::a_retransmission_whose_random_ip_id_…` is expected to fail.
+Random IP IDs made [retransmissions pass for copies](bugs/random-ip-ids.md).

@@ -341,9 +341,7 @@ fn a_late_mirror_whose_first_copy_was_dropped_marks_the_record_though_each_burst
     assert!(record(&sightings).partial_reasons.contains(PartialReason::Overflow));
 }
 
-/// See journal/second-look-tracker.md.
 #[test]
-#[should_panic(expected = "retransmissions pass for old packets")]
 fn a_retransmission_whose_random_ip_id_is_a_little_behind_is_no_copy() {
     let random_id = |at: u32| ((at * at).wrapping_mul(0x9e37_79b9) >> 16) as u16 | 1;
     let sightings =

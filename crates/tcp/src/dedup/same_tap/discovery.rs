@@ -113,7 +113,9 @@ impl LatestPacket<'_> {
         }
         // Some stacks retransmit with the old ID, but not so soon.
         let segments_behind = (self.stream.next - segment.end()) / segment.len;
+        // Within a flight that is being resent, a random ID is often a little behind the one before.
         silence_us <= LATE_COPY_US
+            && !(self.stream.counters().repeats > 0 && self.may_resend_flight(segment))
             && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
     }
 
