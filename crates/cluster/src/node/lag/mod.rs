@@ -46,6 +46,8 @@ pub(super) struct LagTracker {
     /// Whether a shard had gone further than this node had heard at the last review. Other nodes then hear a tap
     /// that this one does not.
     is_outrun: bool,
+    /// The last review at which this node was listening and no shard was ahead of the slowest tap, with where that stood.
+    level: Option<Observation>,
     /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
     /// what this node has not witnessed. It includes the age of replayed traffic, and is committed with each shard.
     least_lag_us: Option<u64>,
@@ -77,6 +79,8 @@ struct Pass {
     witnessed: bool,
     /// How long before the observation the slowest tap got there.
     unheard_us: u64,
+    /// The tracker's `level` before this pass.
+    level: Option<Observation>,
 }
 
 #[derive(Default)]
@@ -160,6 +164,7 @@ impl LagTracker {
             is_present_fresh: false,
             passes,
             is_outrun: false,
+            level: None,
             least_lag_us: None,
             unfed_at: None,
             loaded_at: SteadyTime::ZERO,
@@ -315,6 +320,12 @@ impl LagTracker {
         let is_witnessed = index > 0 && pass.is_some_and(|pass| pass.witnessed);
         let lag_us = self.least_lag_us.filter(|_| !is_witnessed);
         let start_us = lag_us.map_or(heard_us, |lag_us| heard_us.min(sent_us.saturating_add(lag_us)));
+        // A tap that comes back sends its slices first, and shards can commit them before its heartbeat is read. If
+        // other nodes had heard it much sooner, they would have committed that sooner.
+        let (level, unheard_us) = pass.map_or((self.level, 0), |pass| (pass.level, pass.unheard_us));
+        let level = level.filter(|level| level.capture_us <= last_seen_us);
+        let longest_us = level.map(|level| now.steady - level.at + unheard_us + self.step_us + HEARTBEAT_US);
+        let start_us = longest_us.map_or(start_us, |us| start_us.max(now.wall_us.saturating_sub(us)));
         // A new cluster can take in a few packets from a clock that is far behind.
         self.unfed_at
             .map_or(start_us, |unfed_at| start_us.max(now.wall_us.saturating_sub(now.steady - unfed_at)))
@@ -428,8 +439,16 @@ impl LagTracker {
                 !witnessed && !pass.witnessed && pass.observation.advanced_to(now) < capture_us
             };
             while self.passes.pop_back_if(is_stale).is_some() {}
-            self.passes.push_back(Pass { observation, witnessed, unheard_us });
+            self.passes.push_back(Pass { observation, witnessed, unheard_us, level: self.level });
             self.passes.drain(..self.passes.len().saturating_sub(PASSES_KEPT));
+        }
+        // A node that started during a wait knows where the tap stands only from its shards.
+        let taps = self.taps.iter().zip(cluster.taps.iter());
+        let stands_us =
+            taps.filter_map(|(lag, tap)| Some(lag.reach_us(tap)?.max(lag.awaited_from_us.unwrap_or(0))));
+        let capture_us = stands_us.min().unwrap_or(capture_us);
+        if self.is_settled(now) && capture_us >= position_us {
+            self.level = Some(Observation { capture_us, at: now });
         }
     }
 

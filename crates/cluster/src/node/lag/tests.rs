@@ -279,3 +279,38 @@ fn a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage() {
     let early_ms = early_after_restart_ms(|end_s| if end_s == 24 { SECOND } else { 0 }, 23);
     assert!(early_ms == 0, "dated {early_ms} ms early");
 }
+
+#[test]
+fn a_wait_is_not_counted_against_what_is_committed_before_the_taps_first_heartbeat() {
+    let mut node = Listener::new();
+    let seen_us = node.present_us() + SECOND;
+    let delay_us = |node: &Listener| {
+        let now = BothClocks { steady: node.now, wall_us: node.present_us() };
+        now.wall_us - node.lags.start_us(seen_us, now)
+    };
+    node.listen(25, None);
+    assert!(delay_us(&node) < SECOND);
+    node.cluster.shards = ClusterState::sample(&[node.present_us(); 2]).shards;
+    node.listen(1, None);
+    assert!((SECOND..2 * SECOND).contains(&delay_us(&node)));
+    // The time counts from when others committed it, however much later this node hears the tap.
+    node.listen(10, None);
+    node.listen(1, Some(0));
+    assert!((12 * SECOND..13 * SECOND).contains(&delay_us(&node)));
+}
+
+#[test]
+fn nor_is_a_wait_that_a_restarted_node_knows_only_from_its_shards() {
+    let mut node = Listener::new();
+    let stand_us = node.present_us();
+    node.cluster.shards = ClusterState::sample(&[stand_us; 2]).shards;
+    node.listen(10, None);
+    node.lags = LagTracker::new(MAX_LAG_US);
+    node.lags.wake(node.now);
+    node.lags.sync(&node.cluster, node.now);
+    node.lags.resume_wait(node.now, 2, stand_us..node.present_us());
+    node.listen(15, None);
+    let now = BothClocks { steady: node.now, wall_us: node.present_us() };
+    assert!(now.wall_us - node.lags.start_us(stand_us + SECOND, now) < SECOND);
+    assert!(now.wall_us - node.lags.start_us(stand_us - SECOND, now) > 25 * SECOND);
+}
