@@ -379,3 +379,7 @@ Before the fixes, 1,200 seeds had found 5,000,044, and three that the new check 
 | `evict-and-kill` | `Failover`: 4.8 s | The node was fenced after 1.3 s, and loading and the first commit took the rest. Put down to the full cores, which is [not proven](log-queue.md#evict-and-kill). |
 | `sink-unmounted`, twice | `Failover`: 8.4 and 4.6 s | [Since mended](log-queue.md), if it was the log. Both times every shard stopped as the backlog went to the sink, while the taps kept time. The nodes' data was on a tmpfs, but their logs were on the sink's busy disk, and a log line is written by the thread that makes it. The two runs that passed fit that, and do not prove it. |
 | Seed 5,000,643 | `UncountedLateness`: 109 for at least 136 | [Since fixed.](counting-late-records.md#what-no-node-witnessed) All taps are cut off for 19 s, and all nodes lose power 3.5 s into that. |
+
+## At b578988
+
+All 93 scenarios passed in one run, 36 side by side on 22 otherwise idle cores.

@@ -14,6 +14,11 @@ Nobody has found a way to know better in these, or they are small. Each entry th
 | A mirror that drops a run of copies is not found again for a sender with neither IP IDs nor timestamps | [tracker](second-look-tracker.md) |
 | A flood that forges two consistent packets for each connection counts as established ones | [S2](bugs/s2-flood-of-strays.md) |
 | An agent does not notice that another host reads its spool over NFS. Two taps with the same wrong clock can outvote a new lone node for 2 s | [agent](second-look-agent.md) |
+| In two soaks of 30 minutes, an agent that also generated its 12 taps' traffic grew by 20 MiB, and one node's descriptors crept up. Not traced | [promises](promise-check.md#the-soak) |
+| Once, after a tap's stall and the leader's restart, 243 records had `tap_behind` without need. Once, 375 were 41 s late, probably only by the harness's reckoning. Not traced | [promises](promise-check.md) |
+| A handshake that completes on a retry after the idle timeout reads `inferred`, and that retry counts in `retransmissions` | |
+| The simulator's checker raises a false alarm if the input ends twice, as in seed 1860614 | [long runs](bugs/long-property-runs.md) |
+| Under heavy eviction, one node of six peaked 2.5% over its budget | [load](load-on-one-machine.md) |
 | With every disk slow, one run in three fenced a node | [control](second-look-control.md) |
 | The gate against 0209a84's accuracy fails a few cells, each by a segment or a record or two | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
@@ -121,10 +126,14 @@ Those that came before this list are in the [changelog](../CHANGELOG.md).
 - [Runs of the fault test with half-working faults](bugs/half-working-runs.md)
 - [A host's own frames ended a dark mirror's gap, in files and pipes](bugs/hosts-own-frames.md)
 - [`records --joined` and DuckDB's view gave different rows](bugs/joined-rows-that-differ.md)
+- [`status` counted a tap's stall against the records after it](bugs/late-count-after-a-stall.md)
+- [An agent logged ten lines a second while a node waited to join](bugs/log-of-a-node-that-waits.md)
 - [What long runs of the property tests and the simulator found](bugs/long-property-runs.md)
 - [A node of 0209a84 started on upgraded data](bugs/old-node-on-upgraded-data.md)
 - [Promises that had become weaker since 0209a84](bugs/promises-that-had-become-weaker.md)
+- [Retransmissions with random IP IDs passed for copies](bugs/random-ip-ids.md)
 - [A complete rotation that changes file in a long pause was partial](bugs/rotation-in-a-pause.md)
+- [Seed 20309: lost stores during a wait make records late (open)](bugs/seed-20309.md)
 - [Seed 4340618: a give-up that the simulator called needless](bugs/seed-4340618.md)
 - [Seed 4501049: a record named a tap that had long ceased to hold it up](bugs/seed-4501049.md)
 - [A failover took 4.2 s after a leader's second term](bugs/stale-stutter.md)

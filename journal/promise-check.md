@@ -6,6 +6,9 @@ and a harness that shares nothing with the fault test and is not in this reposit
 **On 855d8e4, 66 held, P15 and P22 are broken, and P68 is not checked at its size.** No run lost or doubled an acknowledged packet, or gave a whole record
 that differs from the fault-free one. Memory in the soak was [not quite flat](#the-soak).
 
+The case that broke P22 was [fixed afterwards](bugs/late-count-after-a-stall.md). Its author reran the harness, and no independent check has seen that fix.
+In those reruns `set-lag` again froze the agent at a batch's end, and showed 417 records 40 s late. The harness's short rerun, of four histories and four commands, passes at b578988.
+
 ## Method
 
 A *history* runs 3 to 9 nodes as processes, in network namespaces where links are cut. Most have 14 taps and about 60,000 packets a second, with
