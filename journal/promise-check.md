@@ -6,7 +6,8 @@ and a harness that shares nothing with the fault test and is not in this reposit
 **On 855d8e4, 66 held, P15 and P22 are broken, and P68 is not checked at its size.** No run lost or doubled an acknowledged packet, or gave a whole record
 that differs from the fault-free one. Memory in the soak was [not quite flat](#the-soak).
 
-The case that broke P22 was [fixed afterwards](bugs/late-count-after-a-stall.md). Its author reran the harness, and no independent check has seen that fix.
+The case that broke P22 was [fixed afterwards](bugs/late-count-after-a-stall.md). A review of that fix found that P22 is still broken the other way: after a cut of a tap from all nodes, too few are counted.
+The fix's author reran the harness.
 In those reruns `set-lag` again froze the agent at a batch's end, and showed 417 records 40 s late. The harness's short rerun, of four histories and four commands, passes at b578988.
 
 ## Method

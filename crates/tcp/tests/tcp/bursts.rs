@@ -349,6 +349,16 @@ fn a_retransmission_whose_random_ip_id_is_a_little_behind_is_no_copy() {
     assert_eq!(record(&sightings).c2s.retransmissions, Some(100), "retransmissions pass for old packets");
 }
 
+/// See journal/bugs/random-ip-ids.md.
+#[test]
+#[should_panic(expected = "the retransmission passes for an old packet")]
+fn a_retransmission_after_new_data_is_no_copy_though_its_random_ip_id_is_a_little_behind() {
+    let first = (0..10).map(|at| data(100.0 + f64::from(at), at).id(1 + at as u16 * 6_001));
+    let later = [data(400.0, 0).id(30_000), data(401.0, 10).id(9_000), data(402.0, 1).id(8_000)];
+    let retransmissions = record(&after_handshake(first.chain(later))).c2s.retransmissions;
+    assert_eq!(retransmissions, Some(2), "the retransmission passes for an old packet");
+}
+
 #[test]
 fn an_overtaken_segment_from_before_the_first_one_is_no_copy() {
     for headers in [Headers::Ids, Headers::Timestamps] {

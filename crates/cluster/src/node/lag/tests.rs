@@ -314,3 +314,18 @@ fn nor_is_a_wait_that_a_restarted_node_knows_only_from_its_shards() {
     assert!(now.wall_us - node.lags.start_us(stand_us + SECOND, now) < SECOND);
     assert!(now.wall_us - node.lags.start_us(stand_us - SECOND, now) > 25 * SECOND);
 }
+
+/// The tap's first heartbeat after the cut tells only the age of its newest watermark, just as after a stall.
+#[test]
+#[should_panic(expected = "the time of the cut is not counted")]
+fn a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes() {
+    let mut node = Listener::new();
+    let seen_us = node.present_us() + SECOND;
+    node.listen(20, None);
+    node.listen(1, Some(0));
+    let now = BothClocks { steady: node.now, wall_us: node.present_us() };
+    assert!(
+        now.wall_us - node.lags.start_us(seen_us, now) > 19 * SECOND,
+        "the time of the cut is not counted"
+    );
+}
