@@ -37,6 +37,8 @@ pub struct AgentArgs {
     /// The most that each tap keeps there; 0 keeps nothing [default: 4GiB]
     #[arg(long, value_name = "SIZE")]
     spool_size: Option<ByteSize>,
+    // Lets a checker hold each acknowledgement against the records, and time it. Off, since the file grows
+    // without limit. Give it in fault tests. The gain was not measured. Its use: journal/ack-after-commit.md.
     /// Append a JSON line for every batch and every answer to this file
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,

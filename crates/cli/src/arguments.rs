@@ -60,6 +60,9 @@ impl Timeouts {
 
 #[derive(clap::Args)]
 pub struct TunnelEnds {
+    // Stops strangers from forging records through tunnels. Off, since any default list would skip some
+    // carrier's real tunnels. Give it wherever outsiders' packets pass a tap. Neither the gain nor the cost
+    // was measured. See journal/bugs/s5-forged-tunnels.md.
     /// Read a tunnel only if these prefixes hold both its outer addresses, or read `none`. Anyone can send a
     /// packet that looks like a tunnel, with other parties' addresses inside [default: read all]
     #[arg(long, value_name = "PREFIX,...", value_delimiter = ',', value_parser = tunnel_end)]

@@ -71,8 +71,13 @@ struct Node {
     name: Text,
     site: Option<Text>,
     address: Text,
+    // More voters outlast more failures: three outlast one. Off, since a commit waits for most of them, and
+    // at most five are allowed. `init` turns it on for 1, 3 or 5 nodes, across the sites. The gain was not
+    // measured. See journal/control-plane.md.
     #[serde(default)]
     voter: bool,
+    // Gives monitoring the node's metrics and health checks. Off, since the port answers anyone who can reach
+    // it. Set it in production. The gain was not measured. See journal/bugs/s4-unfinished-requests.md.
     metrics: Option<Text>,
 }
 

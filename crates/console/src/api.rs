@@ -93,6 +93,8 @@ async fn report(
 struct Search {
     #[command(flatten)]
     filter: RecordFilter,
+    // As `records --joined`, which gives the gain and the cost. Off, as there. The page turns it on, so that
+    // it counts connections. See journal/console-search.md.
     #[arg(long)]
     joined: bool,
 }

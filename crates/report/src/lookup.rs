@@ -37,12 +37,16 @@ pub struct RecordFilter {
     pub s2c_tap: Option<String>,
     #[command(flatten)]
     pub time: TimeRange,
+    // Finds the connections that a report counted in a minute. Off, since it must also read later files. Turn
+    // it on to follow up a spike in a report. The gain was not measured. See journal/console-search.md.
     /// Take every record that overlaps the time range, not only those last seen in it
     #[arg(long)]
     pub active: bool,
     /// How the handshake went
     #[arg(long, value_parser = one_of(Handshake::ALL, Handshake::as_str))]
     pub handshake: Option<Handshake>,
+    // Leaves out failed handshakes, as the loss report does. Off, since a look-up hides nothing unasked. Turn
+    // it on to follow up that report. The gain was not measured. See journal/console-search.md.
     /// Only connections whose handshake neither failed nor was refused
     #[arg(long)]
     pub established: bool,
@@ -52,9 +56,13 @@ pub struct RecordFilter {
     /// Only connections that lost segments between two taps, as the loss report names them
     #[arg(long, value_name = "UPSTREAM>DOWNSTREAM", value_parser = query::parse_link)]
     pub link: Option<String>,
+    // Narrows a look-up to connections in trouble. Off, since a look-up hides nothing unasked. Turn it on to
+    // trace loss. The gain was not measured. With `--joined`: journal/one-row-for-a-connection.md.
     /// Only connections with a retransmission
     #[arg(long)]
     pub retransmitted: bool,
+    // Shows what a gap or an eviction touched. Off, since a look-up hides nothing unasked. Turn it on after
+    // an outage. The gain was not measured. See journal/partial-records.md.
     /// Only partial records
     #[arg(long)]
     pub partial: bool,

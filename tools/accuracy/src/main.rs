@@ -28,6 +28,8 @@ enum Command {
     Columns,
     /// The lab scenarios with shifted clocks, added taps, merged frames and spraying
     Variants {
+        // Shows which scenario a sum's error comes from. Off, since the sums fit on a page. Turn it on when
+        // one has grown. The gain was not measured. The sums: journal/accuracy-results.md.
         /// One row for each scenario and offset, not just their sums
         #[arg(long)]
         each: bool,

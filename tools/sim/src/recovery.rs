@@ -50,6 +50,8 @@ pub struct Trial {
     /// How long a site is cut off
     #[arg(long, default_value_t = 15_000)]
     pub cut_ms: u64,
+    // Adds the brief's lagging tap to the fault. Off, so that the fault is timed alone. Turn it on to size a
+    // cluster. It only picks the workload, so no gain was measured. See journal/catching-up.md.
     /// Let one tap be 3 s late
     #[arg(long)]
     pub late_tap: bool,

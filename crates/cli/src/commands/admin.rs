@@ -26,6 +26,9 @@ enum Action {
     /// Move a node's shards and copies to the others, and wait until that is done
     DrainNode {
         name: String,
+        // Lets a script start a drain and do other work. Off, since returning is what tells an operator that
+        // the node may be stopped. Turn it on if you watch `status` instead. The gain was not measured. What
+        // a drain waits for: journal/bugs/l1-unconfirmed-copies.md.
         /// Return at once
         #[arg(long)]
         no_wait: bool,
@@ -61,6 +64,9 @@ enum Action {
     ResetTime,
     /// Give up the shard state and unpublished records that cannot be read, and the state of frozen shards
     Abandon {
+        // Lets shards go on whose copies are all gone. Off, since it throws acknowledged packets away for
+        // good: 22,601 in the run that showed L3. Turn it on only when the disks will not return. The gain
+        // was not measured. See journal/bugs/l3-false-stopped.md.
         /// Confirm that the nodes that held them will not come back with their disks
         #[arg(long)]
         lose_data: bool,

@@ -49,6 +49,9 @@ pub struct Args {
     /// How far two taps' clocks may differ [default: 250ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_skew: Option<Duration>,
+    // Lets reports on the output group by customer or service. Off, since only the operator knows the
+    // prefixes. Give it if you will ask for such a report. The gain was not measured. See
+    // journal/summaries.md.
     /// A list of named address prefixes for the summaries to group by
     #[arg(long, value_name = "FILE", requires = "out")]
     prefix_groups: Option<PathBuf>,

@@ -22,6 +22,9 @@ pub struct Args {
     /// Any address but loopback needs a password
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8470")]
     listen: SocketAddr,
+    // Lets the console listen beyond loopback, with links that outlive the process. Off, since it speaks
+    // plain HTTP and does not limit guesses. Give it behind a TLS proxy, to share the console. The gain was
+    // not measured. See journal/private-by-default.md.
     /// A file whose first line is the password, for any user name
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,

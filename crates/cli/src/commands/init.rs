@@ -53,9 +53,15 @@ struct Settings {
     /// Each node's memory budget, such as 24GiB [default: a share of its machine or cgroup]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    // Lets reports group by customer or service. Off, since only the operator knows the prefixes. Give it
+    // before the traffic of interest: groups are counted as summaries are written. The gain was not measured.
+    // See journal/summaries.md.
     /// A list of named address prefixes for reports to group by
     #[arg(long, value_name = "FILE")]
     prefix_groups: Option<PathBuf>,
+    // Gives monitoring the metrics and health checks. Off, since the port answers anyone who can reach it.
+    // Give it in production. The gain was not measured. The port's limits:
+    // journal/bugs/s4-unfinished-requests.md.
     /// Serve each node's metrics and health on this port of its host
     #[arg(long, value_name = "PORT")]
     metrics_port: Option<u16>,

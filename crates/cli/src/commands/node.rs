@@ -31,9 +31,15 @@ pub struct Args {
     /// Listen here instead of on the node's address, such as 0.0.0.0:7400
     #[arg(long, value_name = "ADDR")]
     listen: Option<String>,
+    // Restarts a cluster that waits for a voter. Off, since that voter may hold the only log with the last
+    // commits. Turn it on for one start, once the voter's disk is known to be lost. The gain was not
+    // measured. See journal/boot-rule.md.
     /// Vote without waiting for a voter that will never return. Only for disaster recovery
     #[arg(long)]
     force_vote: bool,
+    // Leaves no node behind when its parent is killed. Off, since a service's standard input is closed from
+    // the start. `up`, `demo`, `bench` and tests turn it on, and hold the pipe. The gain was not measured,
+    // and there is no journal entry.
     /// Stop when standard input closes
     #[arg(long, hide = true)]
     exit_with_parent: bool,

@@ -19,13 +19,21 @@ pub struct Args {
     sink: String,
     #[command(flatten)]
     filter: RecordFilter,
+    // Gives connections, not pieces: 2.07 M rows for 5.25 M records of `silences` traffic. Off, since it
+    // reads beyond the time range: 18 CPU-seconds against 2.8 for one minute of that sink. Turn it on to
+    // count connections, or to see their totals. See journal/one-row-for-a-connection.md.
     /// Show each connection as one row, however many pieces it was exported in. It is shown whole if any piece
     /// lies in the time range
     #[arg(long)]
     joined: bool,
+    // Cut a joined look-up of one minute from 18 to 8.2 CPU-seconds. Off, since a piece beyond it is missed
+    // without a sign. Give it on a large sink whose connections are known to be short. See
+    // journal/one-row-for-a-connection.md.
     /// Seek pieces no further than this outside the time range, to read less [default: the whole sink]
     #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, requires = "joined")]
     margin: Option<Duration>,
+    // Gives the key by which other tools' flow logs can be matched. Off, since the column is derived, and not
+    // in the sink. Turn it on for such a match. The gain was not measured, and there is no journal entry.
     /// Add a column with each connection's Community ID
     #[arg(long)]
     community_id: bool,

@@ -28,6 +28,9 @@ pub struct Args {
     generate: Option<Profile>,
     #[command(flatten)]
     config: ConfigFile,
+    // Makes files act as live taps, so that lag, give-ups and deadlines can be tried. Off, since it takes as
+    // long as the capture did, and a tap that falls behind loses packets. Turn it on to rehearse faults. The
+    // gain was not measured. See journal/bugs/w1-recording-among-live-taps.md.
     /// Play at the speed of capture, as live taps that the cluster may give up on. Timestamps are kept
     #[arg(long)]
     live: bool,

@@ -18,6 +18,8 @@ use crate::output;
 pub struct Args {
     #[command(flatten)]
     config: ConfigFile,
+    // Gives programs fields to read. Off, since people read the text. Turn it on in scripts. The gain was not
+    // measured. Its `warnings`: journal/bugs/w7-health-by-outcome.md.
     /// Print one JSON object
     #[arg(long)]
     json: bool,

@@ -32,6 +32,9 @@ pub struct Args {
     /// for standard input
     #[arg(long, value_name = "FILE", group = "source", num_args = 1..)]
     read: Vec<PathBuf>,
+    // Puts one file's packets in order with the other taps'. Off, since an agent sees only its own file, and
+    // cannot find the offset. Give it when `analyze` reports one. The gain was not measured for this option.
+    // See journal/clock-offsets.md.
     /// Take this much off the capture's timestamps, because its clock was ahead. `crosstap analyze` on
     /// all taps' files tells how much
     #[arg(long, value_name = "[-]DURATION", value_parser = parse_offset, allow_hyphen_values = true)]
@@ -43,6 +46,9 @@ pub struct Args {
     /// Make up this tap's share of a traffic profile
     #[arg(long, value_name = "PROFILE", group = "source")]
     generate: Option<Profile>,
+    // Lets generated traffic or a quiet pipe run beside live taps. Off, since a live tap can be given up on,
+    // while a recorded one is waited for. Turn it on for a load test, or for a pipe from a running capture.
+    // The gain was not measured. See journal/bugs/w1-recording-among-live-taps.md.
     /// Follow the wall clock: pace generated traffic, or take a pipe as live before its first frame shows that it is
     #[arg(long)]
     live: bool,

@@ -23,6 +23,9 @@ pub struct Args {
     /// Check nothing, and copy the sampled records to this sink, where several machines' can be gathered
     #[arg(long, group = "job", value_name = "SINK", requires = "sample")]
     extract: Option<String>,
+    // Makes a large run checkable: one key in 10,000 of 1.2 billion connections took 77 CPU-seconds and 12
+    // MB. Off, since a fault on any other key goes unseen. Give it when the records do not fit in memory. See
+    // journal/checking-against-the-truth.md.
     /// Take one key in N. A check needs up to 400 bytes of memory for each record taken
     #[arg(long, value_name = "N", conflicts_with = "equals")]
     sample: Option<NonZeroU64>,
@@ -32,9 +35,14 @@ pub struct Args {
     /// The run's resume window: after a shorter silence, a connection must be known again [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, conflicts_with_all = ["equals", "extract"])]
     resume_window: Option<Duration>,
+    // Lets a run with outages pass. Off, since it also excuses connections that are missing altogether. Turn
+    // it on only if a feed had a gap. The gain was not measured. See journal/bugs/verify-gaps-false-alarm.md.
     /// Some feeds had gaps: let partial records fall short, and connections be missing
     #[arg(long, conflicts_with_all = ["equals", "extract"])]
     gaps: bool,
+    // Gives a case to study for each inferred column that is off. Off, since such differences fail no check,
+    // and lengthen the output. Turn it on to trace one. The gain was not measured. The check itself:
+    // journal/checking-against-the-truth.md.
     /// Show the smallest connection that differs in each inferred column
     #[arg(long, conflicts_with_all = ["equals", "extract"])]
     examples: bool,

@@ -21,6 +21,9 @@ pub struct Args {
     /// The share of IPv6, from 0 to 1.
     #[arg(long, default_value_t = 0.0)]
     ipv6: f64,
+    // Shows the memory of a flood on one key. Off, since real traffic is spread over keys. Turn it on after
+    // changing a key's bounds. It only picks the workload, so no gain was measured. See
+    // journal/connection-tables.md.
     /// Puts all connections on one key, as a flood with fixed ports does.
     #[arg(long)]
     one_key: bool,

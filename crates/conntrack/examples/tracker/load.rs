@@ -33,6 +33,9 @@ pub struct Args {
     /// Per shard.
     #[arg(long)]
     budget: Option<ByteSize>,
+    // Brings the figure closer to a worker's whole cost. Off, so that the tracker is timed alone. Turn it on
+    // to time the encoders. It only picks what is timed, so no gain was measured. See
+    // journal/parquet-encoding.md.
     /// Encodes the records and the summaries too, as a worker does.
     #[arg(long)]
     export: bool,

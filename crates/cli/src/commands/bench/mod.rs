@@ -47,6 +47,9 @@ pub struct Args {
     workers: std::num::NonZero<usize>,
     #[command(flatten)]
     memory: LocalMemory,
+    // Finds the machine's limit, and ends sooner: in 9 s where the paced run took 52 s. Off, since that run's
+    // figure was 14% better than a paced one, and says nothing of delay. Turn it on only to compare with
+    // another flat-out run. See journal/benchmark-method.md.
     /// Do not pace the traffic. This finds the machine's limit, but with fewer commits per packet than in
     /// service, so its figures do not compare with paced ones
     #[arg(long)]
