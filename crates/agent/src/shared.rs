@@ -228,7 +228,7 @@ impl Shared {
 
     pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
         let state = &mut *self.state.lock();
-        let mut wakes = !matches!(message, ToTap::Credit(_));
+        let mut wakes = !matches!(message, ToTap::Credit(_) | ToTap::Awaits(..));
         if let ToTap::Clocks(clocks) = &message {
             wakes = !state.clock.is_known();
             state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());

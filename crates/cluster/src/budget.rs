@@ -75,8 +75,7 @@ fn tap_bytes(taps: usize, owned_shards: usize) -> u64 {
     (taps as u64).saturating_sub(RESERVED_TAPS) * (LINK_BYTES + owned_shards as u64 * ACK_STATE_BYTES)
 }
 
-/// How many bytes of slices the latest steps have brought. A node takes in a whole step whatever its size, since it
-/// cannot go on without.
+/// How many bytes of slices the latest steps have brought.
 #[derive(Default)]
 pub(crate) struct StepSizes(BTreeMap<u64, u64>);
 
@@ -108,6 +107,12 @@ impl Tuning {
         (self.usable_bytes / 20).clamp(self.usable_bytes.min(LEAST_USABLE_BYTES) / 16, 512 << 20)
     }
 
+    /// For the step that the node waits for. A step waits before its commit is made, so it can use most of the
+    /// memory for commits. A larger one comes in parts, as its shards are analysed.
+    pub fn window_bytes(&self) -> u64 {
+        self.queue_bytes() + 4 * self.commit_bytes()
+    }
+
     /// The memory for connection tables: what slices and commits leave. Four things can outgrow their
     /// reserves as the cluster runs, and take the excess from here: a step of `step_bytes`, many taps, long chains of deltas, and a
     /// shard that is larger than two commits, since it is loaded whole.
@@ -120,11 +125,11 @@ impl Tuning {
         let spared_bytes = (spared_deltas * shards * OBJECT_REF_BYTES)
             .min(self.usable_bytes.saturating_sub(LEAST_USABLE_BYTES) / 8);
         let rest_bytes = rest_bytes + spared_bytes;
-        // A step waits before its commit is made, so it can use most of the memory for commits.
-        let step_room_bytes = self.queue_bytes() + 4 * self.commit_bytes();
+        // The rest of a step that comes in parts waits while its first shards are committed.
+        let overlap_bytes = step_bytes.saturating_sub(self.window_bytes()).min(4 * self.commit_bytes());
         let deltas: u64 = cluster.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
         let grown_bytes = tap_bytes(cluster.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
-            + step_bytes.saturating_sub(step_room_bytes)
+            + overlap_bytes
             + (deltas * OBJECT_REF_BYTES)
                 .saturating_sub(RESERVED_DELTAS * shards * OBJECT_REF_BYTES - spared_bytes)
             + cluster

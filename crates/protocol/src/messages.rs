@@ -125,7 +125,10 @@ pub enum ToTap {
         max_lag_us: u64,
     },
     ShardAcks(Vec<ShardAck>),
+    /// From a node that has no shard to analyse.
     Credit(Credit),
+    /// From any other.
+    Awaits(Credit, Window),
     Clocks(Clocks),
     /// The agent must stop, for this reason.
     Rejected(String),
@@ -150,12 +153,21 @@ pub struct ShardAck {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Credit {
-    /// The step that the node's slowest shard waits for. It and earlier ones may always be sent.
+    /// The step that the node's slowest shard waits for. Earlier ones may always be sent.
     pub analysed_us: u64,
     /// How many bytes of that and later steps the tap may have waiting at the node.
     pub share_bytes: u64,
     /// How many data messages the node has read from this link.
     pub received_messages: u64,
+}
+
+/// How much of the step that a node waits for may be sent. A tap sends a step in the order of its shards.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Window {
+    /// The first shard that has yet to analyse the step. Its slice may always be sent, so credit cannot deadlock.
+    pub shard: ShardId,
+    /// How many bytes of that and later shards' slices the tap may have waiting at the node.
+    pub bytes: u64,
 }
 
 /// What a tap needs to work out [the cluster's clock](crate::clock::ClusterClock).
@@ -281,7 +293,7 @@ impl ToNode {
     }
 
     /// Decodes a tap's frame and checks its slices, so that nothing later can fail on them. They share the
-    /// frame's memory, which is why credit lasts until a node's slowest shard has passed their step.
+    /// frame's memory, which is why credit lasts until all of a message's shards have passed their step.
     pub fn decode(frame: &Bytes) -> Result<ToNode, WireError> {
         let ((mut message, lengths), mut slices): ((ToNode, Vec<usize>), _) =
             postcard::take_from_bytes(frame)?;

@@ -100,7 +100,7 @@ impl Node {
 
     pub(super) fn share_taps(&mut self) {
         let running = self.cx.cluster.taps.iter().filter(|tap| !tap.retired).count();
-        self.credits.share_bytes = self.tuning.queue_bytes() / running.max(1) as u64;
+        self.credits.share_among(running, &self.tuning);
         self.lags.sync(&self.cx.cluster, self.cx.now);
         let mut taps = self.cx.cluster.taps.clone();
         for &(id, given_up_us) in &self.own_give_ups {

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 
+use super::credit::Grant;
 use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
 use crate::state::{ClusterState, Command, Tap, TapChange};
@@ -59,7 +60,7 @@ struct Waiting {
 /// The inputs to one review of all sessions, and the changes that it proposes.
 struct Review<'a> {
     shards: &'a Shards,
-    credit: Credit,
+    grant: Grant<'a>,
     leads: bool,
     nodes: &'a [NodeAddress],
     max_lag_us: u64,
@@ -120,11 +121,12 @@ impl TapSessions {
     pub fn admits(&mut self, cx: &mut Context, id: LinkId, data: &Data, credit: Credit) -> bool {
         let Some(session) = self.sessions.get_mut(&id) else { return false };
         session.received_messages += 1;
-        session.ahead.forget_before(credit.analysed_us + 1);
+        session.ahead.forget_before((credit.analysed_us + 1, ShardId(0)));
         let admitted = data.step_start_us == cx.cluster.layout.floor(data.step_start_us)
             && session.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
             && session.ahead.messages() <= CREDIT_SLACK_MESSAGES;
-        session.ahead.push(data.step_start_us, data.parts.iter().map(|part| part.slice.len() as u64).sum());
+        let bytes = data.parts.iter().map(|part| part.slice.len() as u64).sum();
+        session.ahead.push((data.step_start_us, ShardId(0)), bytes);
         if !admitted {
             tracing::warn!("tap {} has sent data off the grid, or far past its credit", session.name);
             cx.emit(Output::CloseTap { link: id });
@@ -146,7 +148,7 @@ impl TapSessions {
         &mut self,
         cx: &mut Context,
         shards: &Shards,
-        credit: Credit,
+        grant: Grant,
         max_lag_us: u64,
         leads: bool,
     ) {
@@ -157,7 +159,7 @@ impl TapSessions {
         }
         let has_news = std::mem::replace(&mut self.max_lag_us, max_lag_us) != max_lag_us || nodes_changed;
         let mut review =
-            Review { shards, credit, leads, nodes: &self.nodes, max_lag_us, has_news, changes: Vec::new() };
+            Review { shards, grant, leads, nodes: &self.nodes, max_lag_us, has_news, changes: Vec::new() };
         self.sessions.retain(|&id, session| session.review(cx, id, &mut review));
         if !review.changes.is_empty() {
             cx.emit(Output::Propose(Command::Taps {
@@ -172,8 +174,8 @@ impl TapSessions {
         self.sessions.keys().for_each(|&link| cx.emit(Output::ToTap { link, message: message.clone() }));
     }
 
-    pub fn send_credit(&self, cx: &mut Context, credit: Credit) {
-        self.sessions.iter().for_each(|(&link, session)| session.send_credit(cx, link, credit));
+    pub fn send_credit(&self, cx: &mut Context, grant: Grant) {
+        self.sessions.iter().for_each(|(&link, session)| session.send_credit(cx, link, grant));
     }
 
     pub fn send_acks(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {
@@ -186,9 +188,8 @@ impl TapSession {
         self.registered.map(|registered| registered.tap).or_else(|| cluster.tap_named(&self.name))
     }
 
-    fn send_credit(&self, cx: &mut Context, link: LinkId, credit: Credit) {
-        let message = ToTap::Credit(Credit { received_messages: self.received_messages, ..credit });
-        cx.emit(Output::ToTap { link, message });
+    fn send_credit(&self, cx: &mut Context, link: LinkId, grant: Grant) {
+        cx.emit(Output::ToTap { link, message: grant.message(link, self.received_messages) });
     }
 
     /// Returns false if the tap has been turned away.
@@ -250,7 +251,7 @@ impl TapSession {
             cx.emit(Output::ToTap { link, message });
         }
         if is_new {
-            self.send_credit(cx, link, review.credit);
+            self.send_credit(cx, link, review.grant);
             self.send_acks(cx, link, review.shards, &review.shards.ids());
         }
     }

@@ -324,8 +324,10 @@ mod tests {
             shards.shard_bytes.unwrap() as u64
         };
         let roomy_bytes = table_bytes_after(0..1, 42);
-        let given_up_mib = (roomy_bytes - table_bytes_after(1..2, 92)) / MIB;
-        assert!((46..=50).contains(&given_up_mib), "{given_up_mib} MiB for the 50 beyond the reserve");
-        assert_eq!(table_bytes_after(2..30, 42), roomy_bytes);
+        let given_up_mib = (roomy_bytes - table_bytes_after(1..2, 62)) / MIB;
+        assert!((16..=20).contains(&given_up_mib), "{given_up_mib} MiB for the 20 beyond the reserve");
+        let given_up_mib = (roomy_bytes - table_bytes_after(2..3, 920)) / MIB;
+        assert!((28..=32).contains(&given_up_mib), "{given_up_mib} MiB for the 32 that commits have lent");
+        assert_eq!(table_bytes_after(3..30, 42), roomy_bytes);
     }
 }

@@ -7,7 +7,7 @@ use super::{LinkId, Node};
 
 impl Node {
     pub(super) fn handle_tap(&mut self, link: LinkId, message: ToNode) {
-        let (credit, cx) = (self.credit(), &mut self.cx);
+        let (credit, cx) = (self.credits.grant(&self.progress).credit(), &mut self.cx);
         if let ToNode::Heartbeat(beat) = &message
             && self.sessions.is_in_service(&cx.cluster, link)
         {
@@ -26,6 +26,7 @@ impl Node {
             }
             (ToNode::Data(data), Some(RegisteredFeed { tap, incarnation })) => {
                 if self.sessions.admits(cx, link, &data, credit) {
+                    self.credits.handle_data(link, &data);
                     self.shards.route(cx, tap, incarnation, data);
                 }
             }
@@ -35,8 +36,8 @@ impl Node {
 
     pub(super) fn review_sessions(&mut self) {
         let leads = self.leader == Some(self.cx.me) && self.controller.hears_quorum(self.cx.now);
-        let credit = self.credit();
+        let grant = self.credits.grant(&self.progress);
         let max_lag_us = self.lags.max_lag_us;
-        self.sessions.review(&mut self.cx, &self.shards, credit, max_lag_us, leads && self.epoch.is_some());
+        self.sessions.review(&mut self.cx, &self.shards, grant, max_lag_us, leads && self.epoch.is_some());
     }
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use crosstap_conntrack::Schedule;
 use crosstap_export::{Chunk, Labels};
 use crosstap_packet::TapId;
+use crosstap_protocol::credit::Turn;
 use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
 use crosstap_slice::Slice;
@@ -99,12 +100,21 @@ pub struct Failure {
 pub struct Progress {
     /// The position of the shard that is furthest behind.
     pub analysed_us: Option<u64>,
+    /// The first shard that is there.
+    pub slowest: Option<ShardId>,
     pub changed: bool,
     /// Whether to commit at once: the output budget or the ration is used up, records were due, or all feeds have ended.
     pub urgent: bool,
     /// Whether a shard waits for a tap, or has not caught up since.
     pub is_waiting: bool,
     pub load: Load,
+}
+
+impl Progress {
+    /// The first slices that the worker has yet to analyse.
+    pub fn awaited(&self) -> Option<Turn> {
+        self.analysed_us.zip(self.slowest)
+    }
 }
 
 pub struct Cut {

@@ -402,7 +402,7 @@ impl Worker {
     fn report_progress(&mut self) {
         let load = Load { packets: self.packets + self.counters.totals.packets, ..Load::default() };
         self.progress = Progress { load, ..Progress::default() };
-        self.shards.values().for_each(|shard| shard.add_to(&mut self.progress));
+        self.shards.iter().for_each(|(&id, shard)| add_shard(&mut self.progress, id, shard));
         let has_ended = self.shards.values().all(|shard| shard.ended);
         self.progress.urgent =
             self.progress.changed && (self.is_full() || self.has_had_ration() || self.has_due || has_ended);
@@ -411,7 +411,14 @@ impl Worker {
 
     /// Adds one shard to the last report. To look at all for each would stall a failover of many.
     fn report_loaded(&mut self, id: ShardId) {
-        self.shards.get(&id).inspect(|shard| shard.add_to(&mut self.progress));
+        self.shards.get(&id).inspect(|shard| add_shard(&mut self.progress, id, shard));
         self.emit(Outcome::Progress(self.progress));
     }
+}
+
+fn add_shard(progress: &mut Progress, id: ShardId, shard: &Shard) {
+    if progress.awaited().is_none_or(|turn| (shard.position_us, id) < turn) {
+        progress.slowest = Some(id);
+    }
+    shard.add_to(progress);
 }

@@ -5,17 +5,18 @@ mod shard_queue;
 #[cfg(test)]
 mod tests;
 
+use std::cmp::Ordering;
 use std::collections::VecDeque;
 
 use backlog::Backlog;
 use crosstap_slice::{Batch, Grid, Slice};
 use shard_queue::{ShardQueue, cost_bytes};
 
-use crate::credit::Outstanding;
+use crate::credit::{Outstanding, Turn};
 use crate::ids::ShardId;
 use crate::messages::{
     Credit, Data, FeedEnd, Heartbeat, Hello, MAX_FEED_FRAME_BYTES, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck,
-    SpoolState, TapCounters, ToNode, ToTap,
+    SpoolState, TapCounters, ToNode, ToTap, Window,
 };
 use crate::spans::Spans;
 use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime, TRANSMIT_POLL_US};
@@ -112,8 +113,9 @@ struct NodeSession {
     welcomed: bool,
     /// Whether it has been sent its last heartbeat.
     has_left: bool,
+    /// In order.
     shards: Vec<ShardId>,
-    credit: Option<Credit>,
+    credit: Option<(Credit, Window)>,
     waiting: Outstanding,
     next_heartbeat: SteadyTime,
     /// A heartbeat follows the batch's slices, since one ahead of them would show the watermark of the last batch.
@@ -127,6 +129,22 @@ impl NodeSession {
     /// The start of the oldest step that one of the node's shards lacks.
     fn sent_us(&self, queues: &[ShardQueue], captured_us: u64) -> u64 {
         self.shards.iter().map(|&shard| queues[shard.index()].sent_us).fold(captured_us, u64::min)
+    }
+
+    /// How many more bytes the credit covers from `turn` on, or `None` before the first credit.
+    fn left_bytes(&self, turn: Turn, step_us: u64) -> Option<u64> {
+        let (Credit { analysed_us, share_bytes, .. }, window) = self.credit?;
+        Some(match turn.0.cmp(&analysed_us) {
+            Ordering::Less => u64::MAX,
+            // After a takeover later slices can be waiting. To count them would let one shard through in each round trip.
+            Ordering::Equal => window.bytes.saturating_sub(self.waiting.bytes_before(turn)),
+            Ordering::Greater if self.waiting.messages() >= MAX_MESSAGES_AHEAD => 0,
+            Ordering::Greater => {
+                let is_near = turn.0 < analysed_us + STEPS_AHEAD * step_us;
+                let limit_bytes = if is_near { share_bytes } else { share_bytes.min(FAR_AHEAD_BYTES) };
+                limit_bytes.saturating_sub(self.waiting.bytes())
+            }
+        })
     }
 }
 
@@ -346,17 +364,22 @@ impl TapBuffer {
             }
             ToTap::ShardAcks(acks) => self.handle_acks(node, acks),
             ToTap::Credit(credit) => {
-                session.waiting.forget_before(credit.analysed_us);
-                session.credit = Some(credit);
-                if self.is_provisional {
-                    self.backlogs[node].excuse();
-                } else if !session.shards.is_empty() {
-                    self.backlogs[node]
-                        .settle(session.sent_us(&self.queues, self.captured_us), self.captured_us);
-                }
+                self.handle_credit(node, credit, Window { shard: ShardId(0), bytes: credit.share_bytes });
             }
+            ToTap::Awaits(credit, window) => self.handle_credit(node, credit, window),
             ToTap::Clocks(_) => {}
             ToTap::Rejected(reason) => self.rejection = Some(reason),
+        }
+    }
+
+    fn handle_credit(&mut self, node: usize, credit: Credit, window: Window) {
+        let Some(session) = &mut self.sessions[node] else { return };
+        session.waiting.forget_before((credit.analysed_us, window.shard));
+        session.credit = Some((credit, window));
+        if self.is_provisional {
+            self.backlogs[node].excuse();
+        } else if !session.shards.is_empty() {
+            self.backlogs[node].settle(session.sent_us(&self.queues, self.captured_us), self.captured_us);
         }
     }
 
@@ -443,16 +466,17 @@ impl TapBuffer {
     /// Sends the oldest step that any of the node's shards lacks, so resends go first.
     fn next_data(&mut self, node: usize) -> Option<Data> {
         let session = self.sessions[node].as_mut()?;
-        let credit = session.credit?;
+        let (credit, window) = session.credit?;
         let step_start_us = session.sent_us(&self.queues, self.captured_us);
         if step_start_us == self.captured_us {
             return None;
         }
-        let is_near = step_start_us < credit.analysed_us + STEPS_AHEAD * self.hello.step_us;
-        let limit_bytes = if is_near { credit.share_bytes } else { credit.share_bytes.min(FAR_AHEAD_BYTES) };
-        let has_credit =
-            session.waiting.bytes() < limit_bytes && session.waiting.messages() < MAX_MESSAGES_AHEAD;
-        if step_start_us > credit.analysed_us && !has_credit {
+        let first = *session.shards.iter().find(|shard| self.queues[shard.index()].sent_us == step_start_us)?;
+        let left_bytes = session.left_bytes((step_start_us, first), self.hello.step_us)?;
+        let has_credit = |shard, cost_bytes| {
+            cost_bytes < left_bytes || (step_start_us, shard) <= (credit.analysed_us, window.shard)
+        };
+        if !has_credit(first, 0) {
             // On a narrow link it is messages on their way that use up the credit, while the node waits for them.
             let on_their_way = session.sent_messages.saturating_sub(credit.received_messages);
             if 4 * on_their_way <= session.waiting.messages() as u64 {
@@ -466,18 +490,18 @@ impl TapBuffer {
             return None;
         }
         session.sent_messages += 1;
-        let (mut parts, mut bytes, mut slices) = (Vec::new(), 0, 0);
+        let (mut parts, mut bytes, mut cost_bytes) = (Vec::new(), 0, 0);
         for &shard in &session.shards {
             let queue = &mut self.queues[shard.index()];
             let has_its_share = parts.len() * MESSAGES_PER_STEP >= session.shards.len();
             let most_bytes = if has_its_share { SMALL_MESSAGE_BYTES } else { MESSAGE_BYTES };
-            if queue.sent_us == step_start_us && bytes < most_bytes {
+            if queue.sent_us == step_start_us && bytes < most_bytes && has_credit(shard, cost_bytes) {
                 let part = queue.next_part(shard, self.captured_us);
-                (bytes, slices) = (bytes + part.slice.len(), slices + u64::from(part.packets > 0));
+                (bytes, cost_bytes) = (bytes + part.slice.len(), cost_bytes + part.cost_bytes());
                 parts.push(part);
             }
         }
-        session.waiting.push(step_start_us, bytes as u64 + slices * shard_queue::SLICE_OVERHEAD_BYTES);
+        session.waiting.push((step_start_us, parts.last().map_or(first, |part| part.shard)), cost_bytes);
         self.counters.sent_bytes += bytes as u64;
         // On a narrow link, the next heartbeat might otherwise queue behind several batches.
         if self.hello.live && session.sent_us(&self.queues, self.captured_us) > step_start_us {
@@ -518,7 +542,7 @@ impl TapBuffer {
             session.shards.retain(|&other| other != shard);
         }
         if let Some(session) = &mut self.sessions[node] {
-            session.shards.push(shard);
+            session.shards.insert(session.shards.partition_point(|&other| other < shard), shard);
         }
     }
 

@@ -5,12 +5,10 @@ use std::collections::VecDeque;
 use crosstap_slice::Slice;
 
 use super::{Ack, AckStatus};
+use crate::credit::SLICE_OVERHEAD_BYTES;
 use crate::ids::ShardId;
 use crate::messages::{Part, ShardAck};
 use crate::spans::Spans;
-
-/// What keeping a slice costs beyond its bytes.
-pub(super) const SLICE_OVERHEAD_BYTES: u64 = 96;
 
 #[derive(Default)]
 pub(super) struct ShardQueue {

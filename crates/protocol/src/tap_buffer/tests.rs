@@ -6,7 +6,7 @@ use crosstap_slice::{Batch, Slice};
 use super::{AckStatus, Capacity, TapBuffer};
 use crate::ids::ShardId;
 use crate::messages::{Credit, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck, ToNode, ToTap};
-use crate::messages::{MAX_FEED_FRAME_BYTES, Part};
+use crate::messages::{MAX_FEED_FRAME_BYTES, Part, Window};
 use crate::spans::Spans;
 use crosstap_timing::{SECOND, SteadyTime};
 
@@ -319,7 +319,6 @@ fn a_slow_or_stalled_cluster_does_not_show_as_lag() {
 
 /// See journal/bugs/r3-batch-beyond-the-budget.md.
 #[test]
-#[should_panic(expected = "the node is sent more than it has memory for")]
 fn the_step_that_a_node_waits_for_is_sent_only_as_far_as_its_credit_reaches() {
     const MIB: usize = 1 << 20;
     let hello = Hello { feed: 1, live: true, shards: 64, step_us: SECOND };
@@ -345,4 +344,58 @@ fn the_step_that_a_node_waits_for_is_sent_only_as_far_as_its_credit_reaches() {
     let sent_mib = parts.map(|part| part.slice.len()).sum::<usize>() / MIB;
     assert!(sent_mib > 0, "the node cannot go on");
     assert!(sent_mib <= 16, "the node is sent more than it has memory for: {sent_mib} MiB for a credit of 4");
+}
+
+/// A tap with one step of `shards` slices of 64 KiB, and a link to a node.
+fn tap_with_a_step(shards: u16) -> TapBuffer {
+    let hello = Hello { feed: 1, live: true, shards, step_us: SECOND };
+    let node = NodeAddress { name: "n".into(), address: String::new() };
+    let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
+    let bytes = Bytes::from(vec![0; 64 << 10]);
+    let slices = (0..shards).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
+    buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+    buffer.handle_connected(0);
+    buffer.handle_message(0, welcome(false));
+    buffer
+}
+
+fn assign(buffer: &mut TapBuffer, shards: impl Iterator<Item = u16>) {
+    let ack =
+        |id| ShardAck { shard: ShardId(id), assigned_version: 1, committed_us: 0, refused: Spans::default() };
+    buffer.handle_message(0, ToTap::ShardAcks(shards.map(ack).collect()));
+}
+
+/// The shards whose slices are sent once the node waits for `shard`, and has room for `slices`.
+fn sent_in_window(buffer: &mut TapBuffer, shard: u16, slices: u64) -> Vec<u16> {
+    let window = Window { shard: ShardId(shard), bytes: slices * (64 << 10) };
+    buffer.handle_message(0, ToTap::Awaits(Credit::default(), window));
+    let parts = |message| if let ToNode::Data(data) = message { data.parts } else { Vec::new() };
+    sent(buffer, 0).into_iter().flat_map(parts).map(|part| part.shard.0).collect()
+}
+
+#[test]
+fn a_large_step_follows_the_analysis_in_the_order_of_its_shards() {
+    let buffer = &mut tap_with_a_step(12);
+    assign(buffer, (0..12).rev());
+    assert_eq!(sent_in_window(buffer, 0, 4), [0, 1, 2, 3]);
+    assert_eq!(sent_in_window(buffer, 0, 4), [0u16; 0]);
+    assert_eq!(sent_in_window(buffer, 2, 4), [4, 5]);
+    assert_eq!(sent_in_window(buffer, 6, 9), [6, 7, 8, 9, 10, 11]);
+}
+
+#[test]
+fn the_shard_that_a_node_waits_for_needs_no_credit() {
+    let buffer = &mut tap_with_a_step(12);
+    assign(buffer, 0..12);
+    (0..6).for_each(|shard| assert_eq!(sent_in_window(buffer, shard, 0), [shard]));
+    assert_eq!(sent_in_window(buffer, 8, 0), [6, 7, 8]);
+}
+
+#[test]
+fn shards_that_a_node_takes_over_are_not_held_up_by_later_ones_that_fill_its_window() {
+    let buffer = &mut tap_with_a_step(12);
+    assign(buffer, 6..12);
+    assert_eq!(sent_in_window(buffer, 6, 4), [6, 7, 8, 9]);
+    assign(buffer, 0..6);
+    assert_eq!(sent_in_window(buffer, 0, 4), [0, 1, 2, 3]);
 }
