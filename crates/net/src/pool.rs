@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{Either, select};
 use tokio::time::timeout;
 
@@ -60,6 +61,11 @@ impl Pool {
         };
         let (answer, link) = attempts.await?;
         let mut idle = self.idle();
+        // A node that has left is never called again, so nothing else would notice that it has closed its links.
+        idle.retain(|_, links| {
+            links.retain_mut(|(reader, _)| reader.recv(0).now_or_never().is_none());
+            !links.is_empty()
+        });
         let links = idle.entry(target.name.clone()).or_default();
         if links.len() < IDLE_LINKS_PER_NODE {
             links.push(link);

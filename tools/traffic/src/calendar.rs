@@ -4,6 +4,10 @@ use std::collections::VecDeque;
 
 use crosstap_packet::{CACHE_LINE_BYTES, prefetch_far};
 
+/// A busier tap has longer chunks, and needs more of them in reserve. To keep all would hold on to the memory of the
+/// largest burst so far, which grows for as long as the traffic lasts.
+const SPARE_PER_CHUNK_ITEM: usize = 64;
+
 /// Slots are made of equal chunks. None is ever copied to grow, and the next to be filled is
 /// the last that was emptied, which is still in the processor's cache.
 pub struct Calendar<T> {
@@ -68,8 +72,10 @@ impl<T> Calendar<T> {
     }
 
     pub fn recycle(&mut self, mut chunk: Vec<T>) {
-        chunk.clear();
-        self.spare.push(chunk);
+        if self.spare.len() < SPARE_PER_CHUNK_ITEM * self.chunk_len {
+            chunk.clear();
+            self.spare.push(chunk);
+        }
     }
 }
 
@@ -84,5 +90,21 @@ fn prefetch<T>(items: *const T, count: usize) {
 pub fn prefetch_next<T>(chunks: &[Vec<T>], index: usize) {
     if let Some(next) = chunks.get(index + 1) {
         prefetch(next.as_ptr(), next.len());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_calendar_does_not_keep_the_memory_of_its_largest_burst() {
+        let mut calendar = Calendar::new(0, 4);
+        let spare_after = [10_000, 100_000].map(|items| {
+            (0..items).for_each(|item| calendar.push(calendar.next_slot(), || item));
+            calendar.pop().into_iter().for_each(|chunk| calendar.recycle(chunk));
+            calendar.spare.len()
+        });
+        assert_eq!(spare_after[0], spare_after[1]);
     }
 }

@@ -118,3 +118,30 @@ async fn a_pool_uses_a_link_again_and_replaces_one_that_falls_silent() {
     }
     assert_eq!((answered_on, accepted.load(Ordering::Relaxed)), (vec![0, 0, 1, 1], 2));
 }
+
+#[tokio::test]
+async fn a_pool_closes_its_link_to_a_node_that_has_left() {
+    let (cluster, listener) = (Cluster::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let pool = Pool::new(Client::new(cluster.tls(&tap("tap-A")), Service::Feed));
+    let address = listener.local_addr().unwrap().to_string();
+    let call = async |name| {
+        let (target, keep) = (Target::new(name, &address), |link| async { Ok(((), link)) });
+        pool.call(&target, Duration::from_secs(60), keep).await.unwrap();
+    };
+    let accept = async |name| {
+        cluster.tls(&node(name)).accept(listener.accept().await.unwrap().0).await.unwrap().2.split()
+    };
+    let ((), (mut reader, mut writer)) = tokio::join!(call("n1"), accept("n1"));
+    let ((), _stays) = tokio::join!(call("N1"), accept("N1"));
+    writer.finish().await.unwrap();
+    let calls = async {
+        for _ in 0..2000 {
+            call("N1").await;
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        frame = reader.recv(0) => assert!(!matches!(frame, Ok(Some(_)))),
+        () = calls => panic!("the link stays open"),
+    }
+}
