@@ -6,7 +6,7 @@ An independent review reran the reproductions with real processes, and tried wha
 |---|---|---|
 | W1 | Its reproductions. `replay --live` without `admin.pem`: over a running agent, over an interrupted replay, and after retiring the tap. | The first threw the agent out and finished its tap. [Fixed](bugs/w1-recording-among-live-taps.md). The others work. |
 | L9, L11, L13, H12 | Their reproductions, L9's also with links that break. | Right. |
-| L10 | Seven agents started while all nodes were down: with a right clock, 0.3 s or 400 days ahead, an hour ahead or behind, and set right before or after the nodes came. | With three nodes, each of 2,100 packets was in a record or a spool, never both, and none was counted on a wrong clock. With one new node, two taps that were an hour behind alike won the vote for 2 s, and one's packets were counted at that time. |
+| L10 | Seven agents started while all nodes were down: with a right clock, 0.3 s or 400 days ahead, an hour ahead or behind, and set right before or after the nodes came. | With three nodes, each of 2,100 packets was in a record or a spool, never both, and none was counted on a wrong clock. With one new node, two taps that were an hour behind alike won the vote for 2 s, and one's packets were counted at that time. [Fixed](bugs/two-wrong-taps-and-a-lone-node.md). |
 | L12 | Files copied, and removed 2.5 s later, while the agent spooled. | 1,324 of 2,500 packets were left. [Fixed](bugs/l12-moved-and-empty-spool-files.md): all are. |
 | W12, spool | Answers withheld for 4.5 s, two of five disks destroyed, and `abandon`. | All 94 refused packets were `doubtful`, and 20 of them were in records. Each of 7,609 was somewhere. |
 | W12, late count | Three kinds of restart of all nodes, and a leader that takes no calls. | Once 2,627 for 1,359, [from an error of a quarter of a second](bugs/w12-late-count.md). Never too few. |

@@ -52,17 +52,25 @@ impl NodeClocks {
     }
 
     pub fn for_taps(&self, cluster: &ClusterState, now: SteadyTime) -> Option<Clocks> {
-        let samples = || self.taps.values().map(|clock| clock.sample_at(now));
+        let (node, max_skew_us) = (self.own(now)?, cluster.settings.schedule.max_skew_us);
+        let differs = |sample: &ClockSample, time_us| sample.wall_us.abs_diff(time_us) > max_skew_us + TRANSIT_US;
+        // The few that are passed on must not make a majority of what is a minority among all.
+        let mut all: Vec<_> = self.taps.values().map(|clock| clock.sample_at(now)).collect();
+        all.sort_by_key(|sample| self.time_us(now).is_some_and(|time_us| differs(sample, time_us)));
+        let samples = || all.iter().copied();
+        // Where clocks disagree, a tap that has never run may yet decide the vote.
+        let is_disputed = all.iter().any(|sample| differs(sample, node.wall_us));
+        let expected = cluster.taps.iter().filter(|tap| tap.is_live() || (is_disputed && !tap.retired));
         let (mut hosts, mut processes) = (BTreeSet::new(), BTreeSet::new());
         let other_hosts_first = samples().filter(|sample| hosts.insert(sample.id.host)).chain(samples());
         let taps = other_hosts_first.filter(|sample| processes.insert(sample.id.process));
         Some(Clocks {
-            node: self.own(now)?,
+            node,
             taps: taps.take(TAPS_PASSED_ON).collect(),
             node_count: crate::copy_rule::count_nodes(cluster),
             position_us: cluster.highest_position_us(),
             awaits_taps: self.started_at.is_some_and(|started_at| now < started_at + RECONNECT_US)
-                && self.taps.len() < cluster.taps.iter().filter(|tap| tap.is_live()).count(),
+                && self.taps.len() < expected.count(),
         })
     }
 
@@ -125,5 +133,63 @@ fn follow<K: Ord>(
 ) {
     if let Some(sample) = sample {
         clocks.entry(key).or_insert_with(|| RemoteClock::new(sample, now)).handle_sample(sample, now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_protocol::admin::TapSpec;
+    use crosstap_protocol::clock::{ClockId, ClusterClock, HostClock, Now};
+    use crosstap_timing::HEARTBEAT_US;
+
+    use super::*;
+
+    const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+
+    /// The errors, in hours, that the first tap's idea of the time takes on. A new lone node has a right clock. Each
+    /// tap has a host of its own, whose clock is so many hours off, and connects after so many seconds.
+    fn errors_h(taps: &[(i64, u64)]) -> Vec<i64> {
+        let sample = ClusterState::sample(&[0]);
+        let specs = (0..taps.len()).map(|tap| TapSpec { name: format!("t{tap}"), site: Default::default() });
+        let node = vec![sample.member(NodeId(0)).spec.clone()];
+        let cluster = ClusterState::genesis(sample.layout, sample.settings.schedule.clone(), node, specs.collect());
+        let read = |error_h: i64, us| Now {
+            steady: SteadyTime::from_micros(us),
+            uptime_us: us,
+            wall_us: (EPOCH_US + us).saturating_add_signed(error_h * 3600 * SECOND as i64),
+        };
+        let id = |host| ClockId { host, process: host };
+        let sample = |host, now| HostClock::new(id(host), now).sample(now);
+        let (mut clocks, mut errors_h) = (NodeClocks::default(), Vec::new());
+        let mut first = ClusterClock::new(id(0), cluster.settings.schedule.max_skew_us, read(taps[0].0, 0));
+        for us in (0..6 * SECOND).step_by(HEARTBEAT_US as usize) {
+            let (now, own) = (SteadyTime::from_micros(us), sample(99, read(0, us)));
+            clocks.handle_own(own, now);
+            clocks.handle_node(NodeId(0), Some(own), now);
+            for (link, &(error_h, _)) in (0..).zip(taps).filter(|(_, tap)| us >= tap.1 * SECOND) {
+                clocks.handle_tap(link, Some(sample(link, read(error_h, us))), now);
+            }
+            clocks.vote(&cluster, now);
+            first.handle_clocks(0, &clocks.for_taps(&cluster, now).unwrap(), 1000, read(taps[0].0, us));
+            let time_us = first.read(read(taps[0].0, us)).map(|reading| reading.cluster_us());
+            errors_h.extend(time_us.map(|time_us| time_us.wrapping_sub(EPOCH_US + us) as i64 / (3599 * SECOND as i64)));
+        }
+        errors_h.dedup();
+        errors_h
+    }
+
+    #[test]
+    fn two_wrong_taps_do_not_outvote_a_new_lone_node_by_connecting_first() {
+        assert_eq!(errors_h(&[(-1, 0), (-1, 0), (0, 2), (0, 2)]), [0]);
+    }
+
+    #[test]
+    fn two_wrong_taps_do_not_outvote_a_lone_node_by_being_among_the_few_that_it_passes_on() {
+        assert_eq!(errors_h(&[-1, -1, 1, 9600, 0, 0, 0].map(|error_h| (error_h, 0))), [0]);
+    }
+
+    #[test]
+    fn taps_that_stay_away_do_not_keep_the_others_from_outvoting_a_lone_node() {
+        assert_eq!(errors_h(&[(-1, 0), (-1, 0), (0, 60)]), [-1]);
     }
 }
