@@ -29,4 +29,4 @@ one fix that was incomplete.
 
 ## A third look
 The fixes for the slow sink and the console's start were read, their tests run, and a console started on a cluster without a sink. Nothing was found, and no test
-was loosened. A sink that takes over 30 s to read a mark is still never confirmed, by the code; that was not run.
+was loosened. A sink that took over 30 s to read a mark was still never confirmed, by the code. That is [fixed](bugs/l4-unchecked-sink.md).

@@ -14,6 +14,10 @@ that commits count on.
 The first fix gave every answer 2 s. A sink that took 2.2 s for a request was then never confirmed, and a restarted cluster published
 nothing. Each round now waits twice as long as the last one took, up to 30 s.
 
+An independent review then saw from the code that a sink with over 30 s for each read was still never confirmed. A read now goes on after its answer is due, and if it
+finds the mark, that answers the next round at once. Waiting without a limit would have let one hung peer hold up every round. A wrong sink that is this slow is
+never confirmed, and its node warns but does not exit. `crates/node/src/mark_reads.rs` has the test; no real sink was made that slow.
+
 A marker in S3, like a directory's, would not do. Released sinks have none, and a wrong node of a new cluster would make its own.
 
 **Cost.** A node that restarts publishes only once a peer can read the sink; a commit needs a peer anyway. A wrong node that started in an outage

@@ -10,7 +10,6 @@ use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::state::{ClusterState, StoredCommand};
 use crosstap_cluster::worker::Job;
-use crosstap_consensus::Consensus;
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ObjectKey};
 use crosstap_protocol::messages::ToTap;
@@ -23,7 +22,6 @@ use crate::copies::Peers;
 use crate::handle::Event;
 use crate::listener::Services;
 use crate::pack::Pack;
-use crate::replica::Replica;
 use crate::reports::Reporter;
 use crate::sink::NodeSink;
 
@@ -41,26 +39,6 @@ pub struct Driver {
     pub sink: NodeSink,
     pub reporter: Reporter,
     pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
-}
-
-/// Waits until the cluster state is no older than this process, and returns the store's inputs from that
-/// time. Taps that connect are turned away, and try again.
-pub async fn await_log(
-    consensus: &Consensus<Replica>,
-    events: &mut mpsc::UnboundedReceiver<Event>,
-) -> Vec<Input> {
-    let (mut readiness, mut held) = (consensus.readiness(), Vec::new());
-    let is_ready = |readiness: &_| *readiness == crosstap_consensus::Readiness::Ready;
-    loop {
-        let event = tokio::select! {
-            biased;
-            Some(event) = events.recv() => event,
-            Ok(_) = readiness.wait_for(is_ready) => return held,
-        };
-        if let Event::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {
-            held.push(input);
-        }
-    }
 }
 
 impl Driver {

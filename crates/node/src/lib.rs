@@ -9,7 +9,9 @@ mod disk;
 mod driver;
 mod founding;
 mod handle;
+mod joining;
 mod listener;
+mod mark_reads;
 mod marker;
 mod metrics;
 mod pack;
@@ -149,10 +151,10 @@ async fn join_and_serve(
 ) -> anyhow::Result<()> {
     let (name, tls) = (&options.name, services.tls.clone());
     let mut peers = Peers::new(tls.clone());
-    let held = driver::await_log(&services.consensus, &mut events).await;
+    let consensus = services.consensus.clone();
+    let held = joining::await_log(name, consensus.readiness(), consensus.state(), &mut events).await;
     let cluster = services.consensus.state().borrow().0.current();
     settings::check_file(&options.config, &cluster)?;
-    let consensus = services.consensus.clone();
     let Some(me) = cluster.node_named(name) else {
         drop(events);
         consensus.released().await;

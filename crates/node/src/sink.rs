@@ -15,6 +15,7 @@ use tokio::time::timeout;
 
 use crate::agreement::{Answer, Verdict, judge};
 use crate::copies::Peers;
+use crate::mark_reads::MarkReads;
 use crate::marker::{Marker, mark_path};
 
 /// How long a starting node waits for the sink, and for its peers. An outage must not hold it up.
@@ -38,6 +39,7 @@ struct Shared {
     node: String,
     /// Drawn at each start, and left in the sink for the other nodes to find.
     mark: u64,
+    mark_reads: MarkReads,
     health: Mutex<Health>,
 }
 
@@ -55,7 +57,8 @@ impl NodeSink {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let sink = Sink::open_marked(address, Some(marker.name.clone()))?;
         let (node, mark) = (node.to_owned(), rand::random());
-        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, health: Mutex::default() })))
+        let (mark_reads, health) = Default::default();
+        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, mark_reads, health })))
     }
 
     /// Its requests fail while the sink is away.
@@ -156,10 +159,14 @@ impl NodeSink {
 
     /// What the sink shows of another node's mark, or `None` if it cannot be read.
     pub async fn answer(&self, node: &str, mark: u64) -> Option<Answer> {
-        let sees_mark = match timeout(LONGEST_ANSWER, self.files().get(&mark_path(node))).await.ok()? {
-            Ok(bytes) => bytes == mark_text(mark),
-            Err(error) => error.is_not_found().then_some(false)?,
+        let (sink, path) = (self.clone(), mark_path(node));
+        let read = async move {
+            match sink.files().get(&path).await {
+                Ok(bytes) => Some(bytes == mark_text(mark)),
+                Err(error) => error.is_not_found().then_some(false),
+            }
         };
+        let sees_mark = self.0.mark_reads.sees(node, mark, LONGEST_ANSWER, read).await?;
         Some(Answer { sees_mark, is_sure: self.is_shared() })
     }
 
