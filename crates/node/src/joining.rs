@@ -50,11 +50,16 @@ mod tests {
     use super::*;
 
     fn state_with(names: &[&str], last: Membership) -> Arc<Replica> {
-        let spec =
-            |name: &&str| NodeSpec { name: (*name).into(), site: "a".into(), address: (*name).into(), voter: true };
+        let spec = |name: &&str| NodeSpec {
+            name: (*name).into(),
+            site: "a".into(),
+            address: (*name).into(),
+            voter: true,
+        };
         let rules = Rules { idle_timeout_us: 1, resume_window_us: 1, max_skew_us: 1 };
         let layout = Layout { shards: 1, step_us: 1 };
-        let mut cluster = ClusterState::genesis(layout, rules.into(), names.iter().map(spec).collect(), Vec::new());
+        let mut cluster =
+            ClusterState::genesis(layout, rules.into(), names.iter().map(spec).collect(), Vec::new());
         Arc::make_mut(cluster.members.last_mut().unwrap()).membership = last;
         Arc::new(Replica(StoredState::V2(Arc::new(cluster))))
     }
@@ -65,7 +70,8 @@ mod tests {
             let readiness = watch::Sender::new(Readiness::Ready);
             let state = watch::Sender::new(state_with(&["n1"], Membership::Active));
             let (_sender, mut events) = mpsc::unbounded_channel();
-            let mut joined = std::pin::pin!(await_log("n2", readiness.subscribe(), state.subscribe(), &mut events));
+            let mut joined =
+                std::pin::pin!(await_log("n2", readiness.subscribe(), state.subscribe(), &mut events));
             assert!((&mut joined).now_or_never().is_none(), "it goes on as no member, and exits");
             state.send_replace(state_with(&["n1", "n2"], membership));
             assert!(joined.now_or_never().is_some());

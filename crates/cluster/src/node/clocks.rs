@@ -53,7 +53,8 @@ impl NodeClocks {
 
     pub fn for_taps(&self, cluster: &ClusterState, now: SteadyTime) -> Option<Clocks> {
         let (node, max_skew_us) = (self.own(now)?, cluster.settings.schedule.max_skew_us);
-        let differs = |sample: &ClockSample, time_us| sample.wall_us.abs_diff(time_us) > max_skew_us + TRANSIT_US;
+        let differs =
+            |sample: &ClockSample, time_us| sample.wall_us.abs_diff(time_us) > max_skew_us + TRANSIT_US;
         // The few that are passed on must not make a majority of what is a minority among all.
         let mut all: Vec<_> = self.taps.values().map(|clock| clock.sample_at(now)).collect();
         all.sort_by_key(|sample| self.time_us(now).is_some_and(|time_us| differs(sample, time_us)));
@@ -152,7 +153,8 @@ mod tests {
         let sample = ClusterState::sample(&[0]);
         let specs = (0..taps.len()).map(|tap| TapSpec { name: format!("t{tap}"), site: Default::default() });
         let node = vec![sample.member(NodeId(0)).spec.clone()];
-        let cluster = ClusterState::genesis(sample.layout, sample.settings.schedule.clone(), node, specs.collect());
+        let cluster =
+            ClusterState::genesis(sample.layout, sample.settings.schedule.clone(), node, specs.collect());
         let read = |error_h: i64, us| Now {
             steady: SteadyTime::from_micros(us),
             uptime_us: us,
@@ -172,7 +174,9 @@ mod tests {
             clocks.vote(&cluster, now);
             first.handle_clocks(0, &clocks.for_taps(&cluster, now).unwrap(), 1000, read(taps[0].0, us));
             let time_us = first.read(read(taps[0].0, us)).map(|reading| reading.cluster_us());
-            errors_h.extend(time_us.map(|time_us| time_us.wrapping_sub(EPOCH_US + us) as i64 / (3599 * SECOND as i64)));
+            errors_h.extend(
+                time_us.map(|time_us| time_us.wrapping_sub(EPOCH_US + us) as i64 / (3599 * SECOND as i64)),
+            );
         }
         errors_h.dedup();
         errors_h

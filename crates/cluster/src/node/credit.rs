@@ -84,13 +84,19 @@ fn step_of(awaited: Option<Turn>) -> u64 {
 
 impl Grant<'_> {
     pub fn credit(self) -> Credit {
-        Credit { analysed_us: step_of(self.awaited), share_bytes: self.credits.share_bytes, received_messages: 0 }
+        Credit {
+            analysed_us: step_of(self.awaited),
+            share_bytes: self.credits.share_bytes,
+            received_messages: 0,
+        }
     }
 
     pub fn message(self, link: LinkId, received_messages: u64) -> ToTap {
         let credit = Credit { received_messages, ..self.credit() };
         match self.awaited {
-            Some((_, shard)) => ToTap::Awaits(credit, Window { shard, bytes: self.credits.window_bytes(link) }),
+            Some((_, shard)) => {
+                ToTap::Awaits(credit, Window { shard, bytes: self.credits.window_bytes(link) })
+            }
             None => ToTap::Credit(credit),
         }
     }

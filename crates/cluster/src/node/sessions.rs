@@ -144,14 +144,7 @@ impl TapSessions {
     /// Compares every session with the cluster state, and proposes the changes that they wait for. `leads`
     /// says that the state is known to be current. Without that, a tap is rejected only for a reason that
     /// cannot have changed.
-    pub fn review(
-        &mut self,
-        cx: &mut Context,
-        shards: &Shards,
-        grant: Grant,
-        max_lag_us: u64,
-        leads: bool,
-    ) {
+    pub fn review(&mut self, cx: &mut Context, shards: &Shards, grant: Grant, max_lag_us: u64, leads: bool) {
         let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
         let nodes_changed = !nodes().eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
         if nodes_changed {

@@ -167,7 +167,8 @@ impl ClusterClock {
         let is_alone = sources.iter().all(|source| source.sample.id.host == own.id.host);
         let has_heard_enough =
             !is_alone || (self.nodes.len() >= latest.node_count.min(2) && !latest.awaits_taps);
-        let has_waited = self.first_heard_at.is_some_and(|first| steady >= first + FIRST_VOTE_US) && !latest.awaits_taps;
+        let has_waited =
+            self.first_heard_at.is_some_and(|first| steady >= first + FIRST_VOTE_US) && !latest.awaits_taps;
         if self.estimate.is_some() || (has_heard_enough && (winner.is_clear || has_waited)) {
             let first_us = self.estimate.is_none().then_some(winner.time_us);
             self.unconfirmed_us = self.unconfirmed_us.or(first_us).filter(|_| is_alone);

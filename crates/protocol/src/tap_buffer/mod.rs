@@ -471,7 +471,8 @@ impl TapBuffer {
         if step_start_us == self.captured_us {
             return None;
         }
-        let first = *session.shards.iter().find(|shard| self.queues[shard.index()].sent_us == step_start_us)?;
+        let first =
+            *session.shards.iter().find(|shard| self.queues[shard.index()].sent_us == step_start_us)?;
         let left_bytes = session.left_bytes((step_start_us, first), self.hello.step_us)?;
         let has_credit = |shard, cost_bytes| {
             cost_bytes < left_bytes || (step_start_us, shard) <= (credit.analysed_us, window.shard)
