@@ -1,17 +1,29 @@
 # Captures that stop or start under a second apart
 
-**How it showed.** One of two captures stopped 0.95 s before the other. 23 of 375 records were whole and `one_way`.
+**Found by** an independent review of the fixes, and the rest by its fixer.
 
-**Cause.** The other tap showed answers to packets that no tap had. But the gap began only a second after the end, so that captures which stop together have none.
+**How it showed.** One of two captures stopped 0.95 s before the other. 23 of 375 records were whole and `one_way`. A first fix left the same
+for captures that stop under 0.1 s apart, for those of over 6 MiB, and for a start under a second late.
 
-**Fix.** With that evidence, which needs no clock, the gap begins after 0.1 s.
+**Cause.** A gap marks every connection of the last `idle-timeout`. So it began only a second after the end, and a late start needed a second too,
+lest captures that one command starts or stops be partial throughout.
 
-**Failed attempt.** Beginning it at the last frame. A gap marks every connection of the last `idle-timeout`, so all records of a short capture would be partial whenever one signal
-stops two tools a few milliseconds apart. The exact cure is to mark only connections with a packet after the end. That is a new kind of gap in the tracker, its deltas and the cluster state, and was not built.
+**Fix for the stop.** The gap still begins a second after the stop. If the run ends within that second, the connections with a packet after the stop are marked as the tracker
+finishes. The others are exactly those of captures that stop together. Nothing new is stored: the stop is a second before the time that the cluster state has already.
+A mark so narrow needs little evidence, so for a large capture a silence four times its longest will do. A small one that provably stops over 0.1 s early has a gap at once.
 
-**Cost.** Busy captures that stop 0.1 to 1 s apart have partial records for their last `idle-timeout`.
+**Fix for the start.** From 0.1 s on, evidence that needs no clock counts. A tap shows a SYN or SYN-ACK, and none shows what the other side sent next, though the late tap has the rest.
+Or five new connections answer what no tap shows, until the tap starts and never after. Busy traffic that is joined in mid-connection counts from twice `max-skew` on.
 
-**Still open.** Records can be whole and lack packets if captures stop under 0.1 s apart. So they can if captures start under a second apart, where a round trip can explain an answer to an unseen
-packet, or stop so and are over 6 MiB, whose ends are not compared.
+**Failed attempts.** Counting old connections among those five called a sparse tap late, in one of 28 generated sets.
+Beginning the gap at the last frame made all records of a short capture partial whenever one signal stopped two tools a few milliseconds apart.
 
-**Tests.** `ends::a_capture_that_stops_under_a_second_early_…` in `crates/analyze`. Expected failures: `ends::a_long_capture_that_stops_…` and `ends::a_capture_that_starts_…`.
+**Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
+have partial records for their first `idle-timeout`.
+
+**Still open.** A start under 0.1 s late marks nothing, so a connection of that moment can be whole and lack packets. Tools that one script starts differ by that much, and a gap would mark
+all of a short capture. A narrow mark would have to last as long as those connections, so it would have to be stored. A start of up to twice `max-skew` late goes unnoticed
+too if the taps' samples share no handshake, as on very busy links: the same bytes come from a clock that is ahead.
+
+**Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…` and `ends::a_late_start_shows_…`. In the cluster: `captures_that_stop_a_moment_apart_…`.
+Expected failure: `ends::a_capture_that_starts_a_moment_late_…`.

@@ -9,17 +9,19 @@ A frame without TCP no longer speaks for the mirror if the host may have sent it
 host sends on an interface that is up: ARP, LLDP, DHCP, IGMP, MLD, mDNS, LLMNR, and solicitations of routers and neighbours. Routing
 protocols, BFD, LACP and spanning tree still count. `--interface` knows the direction, and is unchanged.
 
-Ending a gap only at the next TCP packet would be simpler, but every drained link would then be a gap without end. Comparing source
-addresses fails on bundles and switches, whose control frames come from other addresses than their traffic.
+That left a ping, NTP or syslog from an address on that port, as its fixer found. So on Ethernet all other ICMP and UDP count only if they are routers'
+protocols, or come from one of the two addresses of the last TCP frame. A host that only listens has neither. A host that captures its own traffic has one of them.
+
+Ending a gap only at the next TCP packet would be simpler, but every drained link would then be a gap without end. Addresses alone
+fail on bundles and switches, whose control frames come from other addresses than their traffic. Protocols alone would put gaps into ordinary captures
+of a host whose TCP pauses while its UDP goes on.
 
 ## Cost
 In a file or a pipe, a busy link that is drained and then carries only those kinds is a gap until its traffic is back.
 
-## Still open
-Other frames of the host's, such as a ping or NTP from an address on that port, still end a gap, and pcapng's flag for the direction is not
-read. One such frame looks just like one that crossed the link. Believing only routers' protocols would put gaps into ordinary captures
-of a host whose TCP pauses while its UDP goes on.
-`gaps::a_ping_from_the_capturing_host_…` is expected to fail.
+## What cannot be known
+If the mirror comes in a tunnel to the host's own address, the host's frames have the addresses of the mirror's, as in a capture of its own traffic.
+Link types without addresses go by the protocol alone. pcapng's flag for the direction is not read.
 
 ## Tests
-`gaps::frames_that_the_capturing_host_may_have_sent_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.
+`gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…` and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.

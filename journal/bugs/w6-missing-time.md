@@ -20,8 +20,9 @@ records of a lab capture were partial. A direction that another tap takes over i
 That fix's test failed once it met the one for [captures that stop apart](captures-that-stop-apart.md). Its new tap showed nothing in the last 0.11 s and lacked an
 acknowledged segment, just like a capture that has stopped, and was rightly called missing. The test's new tap now shows a later frame.
 
-**Still open.** A route that returns to a tap which had it before is not seen to be taken over. If that tap then drops a last segment, the detour's tap is called missing.
-The samples hold only each direction's first and last time at a tap, which are the same for a sprayed tap that has stopped. Expected failure: `gaps::a_route_that_returns_…`.
+A route that returned to a tap which had it before was not seen to be taken over, so the detour's tap was called missing. Each direction's first and last time at a tap are the same
+for a sprayed tap that has stopped, but its numbers are not. A direction is on a detour if another tap leaps over most of its bytes, or acknowledgements, in one step.
+That holds for the detour's start too. Only the longest leap is kept, so a second, shorter detour of the same connections over another tap is not seen.
 
 ## Tests
-In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…`, `gaps::a_route_change_is_no_gap_though_…`, `clocks::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.
+In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…`, `gaps::a_route_change_is_no_gap_though_…`, `gaps::a_route_that_returns_…`, `gaps::a_detour_…`, `clocks::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.

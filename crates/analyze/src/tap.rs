@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Marks, Packet};
-use crosstap_slice::{Feed, ParseCounters};
+use crosstap_slice::{Feed, ParseCounters, STOPPING_US};
 
 use crate::queue::{Queue, Quota};
 
@@ -73,7 +73,10 @@ impl Tap {
         let early_us = end_us.saturating_sub(own_end_us);
         if early_us > 0
             && own_end_us > 0
-            && self.inlet.missing_from_us.is_some_and(|from_us| from_us < end_us)
+            && self
+                .inlet
+                .missing_from_us
+                .is_some_and(|from_us| from_us < end_us.saturating_add(STOPPING_US - 1))
         {
             let (name, early_s) = (&self.name, early_us as f64 / 1e6);
             tracing::warn!(

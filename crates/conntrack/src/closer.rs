@@ -60,6 +60,7 @@ impl Closer {
             && (is_booked || reasons.counted() == Counted::No && first_us / MINUTE_US == last_us / MINUTE_US)
             && !may_retry_late(last_us - first_us, &state.rules)
             && state.early.is_clear_of(last_us)
+            && state.outages.stopped_before(last_us).next().is_none()
             && !state.outages.overlap(window.clone());
         if is_plain {
             if self.rows.len() == self.rows.capacity() {

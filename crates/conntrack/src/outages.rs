@@ -24,6 +24,8 @@ pub(crate) struct FeedOutages {
     /// The earliest exposure among the connections that had a packet since `round_start_us`.
     round_exposure_us: u64,
     round_start_us: u64,
+    /// The taps whose captures stopped just before the end, and when. Empty but while the tracker finishes.
+    pub stops: Vec<(TapId, u64)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -160,6 +162,31 @@ impl FeedOutages {
         std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
         record.partial_reasons = own_reasons;
         result
+    }
+
+    /// The taps whose captures had stopped when a packet came at `time_us`.
+    #[inline]
+    pub fn stopped_before(&self, time_us: u64) -> impl Iterator<Item = TapId> + '_ {
+        self.stops.iter().filter(move |&&(_, stop_us)| stop_us < time_us).map(|&(tap, _)| tap)
+    }
+
+    /// As [`with_marks`](Self::with_marks), and also with the taps that had stopped before the record's last packet.
+    #[inline]
+    pub fn with_last_marks<R>(
+        &mut self,
+        record: &mut Record,
+        window: Range<u64>,
+        read: impl FnOnce(&Record) -> R,
+    ) -> R {
+        if self.stopped_before(record.last_seen_us).next().is_none() {
+            return self.with_marks(record, window, read);
+        }
+        let mut marked = self.with_marks(record, window, Record::clone);
+        marked.partial_reasons.insert(PartialReason::TapGap);
+        marked.missing_taps.extend(self.stopped_before(record.last_seen_us));
+        marked.missing_taps.sort_unstable();
+        marked.missing_taps.dedup();
+        read(&marked)
     }
 
     fn compute_overlap(&mut self, window: Range<u64>) {

@@ -14,6 +14,9 @@ use crate::tap::{CapturedTap, End};
 /// Round trips and clocks explain a shorter difference between two taps.
 const MIN_SILENCE_US: u64 = 1_000_000;
 
+/// One command does not start or stop two captures at the same instant, and a gap marks a whole `idle-timeout`.
+const TOGETHER_US: u64 = 100_000;
+
 pub fn margin_us(tolerance_us: u64) -> u64 {
     MIN_SILENCE_US.max(tolerance_us)
 }
@@ -27,9 +30,16 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
         }
     }
     let margin_us = margin_us(tolerance_us);
-    let mut view =
-        AlignedSamples { samples, sightings, offsets_us: &offsets_us, margin_us, orphans_us: Vec::new() };
-    view.orphans_us = view.find_orphans();
+    let mut view = AlignedSamples {
+        samples,
+        sightings,
+        offsets_us: &offsets_us,
+        tolerance_us,
+        margin_us,
+        orphans_us: Vec::new(),
+        new_orphans_us: Vec::new(),
+    };
+    (view.orphans_us, view.new_orphans_us) = (view.find_orphans(false), view.find_orphans(true));
     let first_packets_us =
         (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
     let Some(earliest_us) = first_packets_us.min() else { return };
@@ -52,17 +62,30 @@ struct AlignedSamples<'a> {
     /// The taps that show each direction.
     sightings: HashMap<Flow, Vec<(usize, &'a Direction)>>,
     offsets_us: &'a [i64],
+    /// Clocks that differ by no more than this are not corrected.
+    tolerance_us: u64,
     margin_us: u64,
     orphans_us: Vec<u64>,
+    /// Those that show their opening.
+    new_orphans_us: Vec<u64>,
 }
 
 impl AlignedSamples<'_> {
     fn starts_late(&self, tap: usize, first_us: u64, earliest_us: u64) -> bool {
         let (flows, lead_us) = (&self.samples[tap].flows, first_us.saturating_sub(earliest_us));
-        if lead_us <= self.margin_us {
+        if lead_us <= TOGETHER_US {
             return false;
         }
         let midstream = || flows.directions.iter().filter(|(_, direction)| !direction.opened);
+        let mut joined =
+            midstream().filter(|(_, own)| self.time_us(tap, own.first_us) < first_us + self.margin_us);
+        // This needs no exact clock, so it can judge a lead that clocks and round trips might explain.
+        if lead_us <= self.margin_us
+            && (joined.any(|(id, _)| self.lacks_beginning(id, first_us))
+                || self.follows_orphans(tap, first_us, earliest_us))
+        {
+            return true;
+        }
         let was_answered_unseen = |(id, _): (&Flow, _)| {
             let answered_us = self.times(id.reversed(), |answers| Some(answers.answered_us?.0)).min();
             let seen_us = self.times(*id, |seen| Some(seen.first_us)).fold(first_us, u64::min);
@@ -72,9 +95,9 @@ impl AlignedSamples<'_> {
             self.sightings(*id).any(|(other, seen)| {
                 let left_us = self.time_us(other, seen.last_us);
                 let watched_us = self.samples[other].flows.last_us().map_or(0, |us| self.time_us(other, us));
-                other != tap
-                    && left_us <= self.time_us(tap, own.first_us) + self.margin_us
-                    && (self.samples[other].is_whole || watched_us > first_us + self.margin_us)
+                let has_left = left_us <= self.time_us(tap, own.first_us) + self.margin_us
+                    && (self.samples[other].is_whole || watched_us > first_us + self.margin_us);
+                other != tap && (has_left || own.is_detour_of(seen))
             })
         };
         // Steady traffic that a capture joins is in mid-connection, unless no connection ever gets anywhere.
@@ -82,7 +105,50 @@ impl AlignedSamples<'_> {
             || flows.directions.values().all(|direction| direction.opened && !direction.has_data);
         midstream().any(was_answered_unseen)
             || (is_joined
+                && lead_us > self.tolerance_us
                 && flows.improbable_silence_us().is_some_and(|improbable_us| lead_us > improbable_us))
+    }
+
+    /// Whether a tap shows the other side's SYN or SYN-ACK before this time, and none shows what this side sent next.
+    fn lacks_beginning(&self, id: &Flow, before_us: u64) -> bool {
+        let Some((_, other)) = self
+            .sightings(id.reversed())
+            .find(|&(tap, other)| other.opened && self.time_us(tap, other.first_us) < before_us)
+        else {
+            return false;
+        };
+        self.sightings(*id).all(|(_, seen)| {
+            let has_sent = other.acks.is_some_and(|(first, _)| ahead(seen.lowest_seq, first) > 0);
+            let has_acknowledged = seen.acks.is_some_and(|(first, _)| ahead(first, other.lowest_seq) > 1);
+            !seen.opened && (has_sent || has_acknowledged)
+        })
+    }
+
+    /// Whether other taps show new connections that answer packets which no tap shows until this one starts, and only
+    /// then its packets.
+    fn follows_orphans(&self, tap: usize, first_us: u64, earliest_us: u64) -> bool {
+        let until_us = first_us + self.margin_us;
+        let partners = self.partners(tap).filter(|own| self.time_us(tap, own.first_us) < until_us);
+        let lead_us = earliest_us + TOGETHER_US..first_us;
+        partners.count() >= BUSY_DIRECTIONS
+            && self.new_orphans_us.last().is_some_and(|&last_us| last_us < until_us)
+            && self.new_orphans_us.iter().filter(|us| lead_us.contains(us)).count() >= BUSY_DIRECTIONS
+    }
+
+    /// A tap's directions whose other side another tap shows.
+    fn partners(&self, tap: usize) -> impl Iterator<Item = &Direction> {
+        let directions = self.samples[tap].flows.directions.iter();
+        directions
+            .filter(move |(id, _)| self.sightings(id.reversed()).any(|(other, _)| other != tap))
+            .map(|(_, own)| own)
+    }
+
+    /// Whether any tap shows a packet after this time.
+    fn is_seen_past(&self, time_us: u64) -> bool {
+        self.samples
+            .iter()
+            .enumerate()
+            .any(|(tap, sample)| sample.flows.last_us().is_some_and(|us| self.time_us(tap, us) > time_us))
     }
 
     fn end(&self, tap: usize) -> End {
@@ -113,9 +179,11 @@ impl AlignedSamples<'_> {
         };
         let is_rerouted = |id: &Flow, own: &Direction| {
             self.sightings(*id).any(|(other, seen)| {
+                let first_us = self.time_us(other, seen.first_us);
+                let is_new = first_us + self.margin_us > self.time_us(tap, own.last_us)
+                    && first_us > self.time_us(tap, own.first_us);
                 other != tap
-                    && self.time_us(other, seen.first_us) + self.margin_us > self.time_us(tap, own.last_us)
-                    && self.time_us(other, seen.first_us) > self.time_us(tap, own.first_us)
+                    && (is_new || own.is_detour_of(seen))
                     && self.time_us(other, seen.last_us) > self.time_us(tap, own.last_us)
             })
         };
@@ -126,8 +194,10 @@ impl AlignedSamples<'_> {
         } else if busy.iter().any(|(id, own)| is_answered_after(id, end_us) && !is_rerouted(id, own))
             || self.leaves_orphans(tap, end_us)
         {
-            End::CutOff
-        } else if busy.iter().filter(|(id, _)| is_cut_off(id)).count() >= BUSY_DIRECTIONS
+            if self.is_seen_past(end_us + TOGETHER_US) { End::Early } else { End::CutOff }
+        } else if (self.is_seen_past(end_us + self.margin_us)
+            || self.samples.iter().any(|sample| !sample.is_whole))
+            && busy.iter().filter(|(id, _)| is_cut_off(id)).count() >= BUSY_DIRECTIONS
             && is_minority(busy.iter().map(|(id, own)| is_rerouted(id, own)))
         {
             End::Abrupt
@@ -138,18 +208,20 @@ impl AlignedSamples<'_> {
 
     /// Whether other taps show answers to this one's packets until it ends, and only then to packets that no tap shows.
     fn leaves_orphans(&self, tap: usize, end_us: u64) -> bool {
-        let is_partner = |id: &&Flow| self.sightings(id.reversed()).any(|(other, _)| other != tap);
-        self.samples[tap].flows.directions.keys().filter(is_partner).count() >= BUSY_DIRECTIONS
+        self.partners(tap).count() >= BUSY_DIRECTIONS
             && self.orphans_us.first().is_some_and(|first_us| first_us + self.margin_us > end_us)
             && self.orphans_us.iter().rev().nth(BUSY_DIRECTIONS - 1).is_some_and(|&late_us| late_us > end_us)
     }
 
     /// When the directions began that answer packets which no tap shows, in order. Only whole samples can tell.
-    fn find_orphans(&self) -> Vec<u64> {
+    fn find_orphans(&self, only_new: bool) -> Vec<u64> {
         let is_known = self.samples.iter().all(|sample| sample.is_whole && !sample.flows.is_full());
         let lone =
             self.sightings.keys().filter(|id| is_known && !self.sightings.contains_key(&id.reversed()));
-        let began_us = |id: &Flow| self.times(*id, |seen| seen.answered_us.and(Some(seen.first_us))).min();
+        let began_us = |id: &Flow| {
+            self.times(*id, |seen| seen.answered_us.and((seen.opened || !only_new).then_some(seen.first_us)))
+                .min()
+        };
         let mut orphans_us = Vec::from_iter(lone.filter_map(began_us));
         orphans_us.sort_unstable();
         orphans_us

@@ -53,9 +53,11 @@ pub struct Direction {
     pub next_seq: u32,
     /// The most bytes that it has passed over at once, as it does when others take another path.
     pub longest_skip: u32,
+    skipped_to: u32,
     /// Its first and highest acknowledgement, and the most by which one advanced.
     pub acks: Option<(u32, u32)>,
     pub longest_ack_step: u32,
+    stepped_to: u32,
     /// The first and the last time at which it proved that the other side had just sent something.
     pub answered_us: Option<(u64, u64)>,
 }
@@ -67,6 +69,18 @@ pub fn ahead(a: u32, b: u32) -> u32 {
 }
 
 impl Direction {
+    /// Whether `other`, the same direction at another tap, has leapt over most of this one's numbers at once.
+    pub fn is_detour_of(&self, other: &Direction) -> bool {
+        let is_leapt = |(from, to): (u32, u32), leap: u32, landing: u32| {
+            let outside = u64::from(ahead(landing.wrapping_sub(leap), from)) + u64::from(ahead(to, landing));
+            2 * outside < u64::from(ahead(to, from))
+        };
+        (other.longest_skip > 0
+            && is_leapt((self.lowest_seq, self.next_seq), other.longest_skip, other.skipped_to))
+            || (other.longest_ack_step > 0
+                && self.acks.is_some_and(|acks| is_leapt(acks, other.longest_ack_step, other.stepped_to)))
+    }
+
     #[inline(always)]
     fn add(&mut self, segment: &Brief, time_us: u64) {
         let flags = segment.flags();
@@ -79,13 +93,16 @@ impl Direction {
         self.has_data |= segment.end.wrapping_sub(segment.seq()) > 1;
         let end = segment.end.wrapping_add(flags.any(Flags::SYN | Flags::FIN).into());
         self.lowest_seq = self.lowest_seq.wrapping_sub(ahead(self.lowest_seq, segment.seq()));
-        self.longest_skip = self.longest_skip.max(ahead(segment.seq(), self.next_seq));
+        let skip = ahead(segment.seq(), self.next_seq);
+        self.skipped_to = select(skip > self.longest_skip, segment.seq(), self.skipped_to);
+        self.longest_skip = self.longest_skip.max(skip);
         self.next_seq = self.next_seq.wrapping_add(ahead(end, self.next_seq));
         if flags.any(Flags::ACK) {
             let is_first = self.acks.is_none();
             let (_, highest) = self.acks.get_or_insert((segment.ack, segment.ack));
             let step = ahead(segment.ack, *highest);
             *highest = highest.wrapping_add(step);
+            self.stepped_to = select(step > self.longest_ack_step, segment.ack, self.stepped_to);
             self.longest_ack_step = self.longest_ack_step.max(step);
             let answers = (step > 0) | (is_first & self.opened);
             match &mut self.answered_us {
@@ -137,8 +154,10 @@ impl Flows {
             lowest_seq: first.seq(),
             next_seq: first.seq(),
             longest_skip: 0,
+            skipped_to: 0,
             acks: None,
             longest_ack_step: 0,
+            stepped_to: 0,
             answered_us: None,
         };
         direction.add(first, time_us);
@@ -154,6 +173,32 @@ impl Flows {
                 && !direction.closed
                 && self.directions.get(&flow.reversed()).is_none_or(|other| !other.closed)
         })
+    }
+
+    /// Whether all connections have closed, though a cut at some chance moment would have left some open.
+    pub fn has_run_out(&self) -> bool {
+        // The first frames may be last ACKs, whose FINs came before them.
+        let is_last_ack = |own: &Direction| !own.opened && !own.has_data && own.first_us == own.last_us;
+        !self.is_full() && self.holds_for_all_of_many(|own| own.closed || is_last_ack(own))
+    }
+
+    /// Whether all connections show their opening, though such a cut would have hidden some.
+    pub fn has_begun_anew(&self) -> bool {
+        self.holds_for_all_of_many(|direction| direction.opened)
+    }
+
+    /// Whether several connections were open at a time on average, and one side of each passes `test`.
+    fn holds_for_all_of_many(&self, test: impl Fn(&Direction) -> bool) -> bool {
+        let Some((first_us, last_us)) = self.span_us else { return false };
+        let open_us =
+            self.directions.values().map(|direction| direction.last_us.saturating_sub(direction.first_us));
+        // A connection may have two directions.
+        open_us.map(u128::from).sum::<u128>()
+            > 2 * BUSY_DIRECTIONS as u128 * u128::from(last_us.saturating_sub(first_us))
+            && self
+                .directions
+                .iter()
+                .all(|(flow, own)| test(own) || self.directions.get(&flow.reversed()).is_some_and(&test))
     }
 
     /// Makes room, if there is none, by forgetting the directions that have been silent for `span_us`.

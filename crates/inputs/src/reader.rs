@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use crosstap_capture::{Burst, CaptureFile, Interfaces, MAX_OVERLAP_US, PAUSE_US};
 use crosstap_packet::{Frame, TcpSearch};
+use crosstap_slice::STOPPING_US;
 
 use crate::input::Input;
 use crate::tail::Tail;
@@ -299,16 +300,15 @@ impl Reader {
             End::Early => Some(clock.last_us()),
             _ if let Some(from_us) = clock.unfinished_gap_us() => Some(from_us),
             End::Quiet => None,
-            End::CutOff => Some(clock.last_us() + STOPPED_TOGETHER_US),
+            End::CutOff => Some(clock.last_us() + STOPPING_US),
             End::Unseen if !self.tail.is_abrupt() => None,
-            End::Abrupt | End::Unseen => Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us)),
+            End::Abrupt | End::Unseen => {
+                Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us + STOPPING_US))
+            }
         };
         each(Event::End { missing_from_us, is_broken: self.has_fault });
     }
 }
-
-/// One signal does not stop two captures at the same instant. A gap would mark all of their last `idle-timeout`.
-const STOPPED_TOGETHER_US: u64 = 100_000;
 
 const RESTARTS: &str = "it goes back over time that it has covered, as captures do that are joined out of \
     order or from different taps. Give them as separate files";

@@ -43,7 +43,7 @@ pub(crate) enum End {
     Quiet,
     /// Its traffic is in full flow at its end, so its capture has stopped once the silence is unusual.
     Abrupt,
-    /// Other taps show that packets were missed after its end, which is early unless they stop at once.
+    /// Other taps show that packets were missed after its end, and stop soon after it.
     CutOff,
     /// Other taps show that its capture has stopped.
     Early,

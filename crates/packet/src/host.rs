@@ -4,28 +4,47 @@ use crate::layer::{Layer, Rest};
 use crate::tag::{ether_type, is_vlan};
 use crate::{Frame, link, link_type};
 
+/// The Ethernet addresses of a frame that held TCP, and so of two stations on the mirrored link.
+#[derive(Clone, Copy, Default)]
+pub struct Stations([[u8; 6]; 2]);
+
+impl Stations {
+    /// Takes an Ethernet frame's bytes.
+    #[inline(always)]
+    pub fn note(&mut self, data: &[u8]) {
+        if let Some(&addresses) = data.as_chunks().0.first_chunk() {
+            self.0 = addresses;
+        }
+    }
+}
+
 impl Frame<'_> {
     /// For a frame without TCP. Linux's own link types tell the direction. Ethernet does not, so there it goes by
-    /// what any host sends on an interface that is merely up.
-    pub fn may_be_hosts_own(&self) -> bool {
+    /// what any host sends on an interface that is merely up. Its programs may send any other ICMP or UDP, but not from
+    /// the address of one of the `stations`.
+    pub fn may_be_hosts_own(&self, stations: &Stations) -> bool {
         const OUTGOING: u8 = 4;
+        let is_strangers = self.link_type == link_type::ETHERNET
+            && stations.0.iter().all(|address| self.data.get(6..12) != Some(address));
         match self.link_type {
             link_type::LINUX_SLL => self.data.get(1) == Some(&OUTGOING),
             link_type::LINUX_SLL2 => self.data.get(10) == Some(&OUTGOING),
             other => link::first(other, Rest::of(self.data, self.wire_len))
-                .is_ok_and(|(layer, rest)| is_usual(layer, rest)),
+                .is_ok_and(|(layer, rest)| is_usual(layer, rest, is_strangers)),
         }
     }
 }
 
 /// Looks behind VLAN tags, but into no tunnel or label.
-fn is_usual(mut layer: Layer, mut rest: Rest<'_>) -> bool {
+fn is_usual(mut layer: Layer, mut rest: Rest<'_>, is_strangers: bool) -> bool {
     const ARP: u16 = 0x0806;
     const LLDP: u16 = 0x88cc;
     loop {
         match layer {
             Layer::Typed(ARP | LLDP) => return true,
-            Layer::Typed(ether_type::IPV4 | ether_type::IPV6) | Layer::Ip => return is_discovery(rest.data),
+            Layer::Typed(ether_type::IPV4 | ether_type::IPV6) | Layer::Ip => {
+                return is_usual_ip(rest.data, is_strangers);
+            }
             Layer::Typed(kind) if !is_vlan(kind) => return false,
             _ => match layer.enter(rest) {
                 Ok(next) => (layer, rest) = next,
@@ -35,14 +54,19 @@ fn is_usual(mut layer: Layer, mut rest: Rest<'_>) -> bool {
     }
 }
 
-/// Whether an IP packet looks for neighbours, an address or a name, or joins a multicast group.
-fn is_discovery(ip: &[u8]) -> bool {
+/// Whether an IP packet looks for neighbours, an address or a name, or joins a multicast group, or is a stranger's
+/// ICMP or UDP that is no routers' protocol.
+fn is_usual_ip(ip: &[u8], is_strangers: bool) -> bool {
     const HOP_BY_HOP: u8 = 0;
+    const ICMP: u8 = 1;
     const IGMP: u8 = 2;
     const UDP: u8 = 17;
     const ICMPV6: u8 = 58;
     /// DHCP's and DHCPv6's servers, mDNS and LLMNR.
     const PORTS: [u16; 4] = [67, 547, 5353, 5355];
+    /// RIP, RIPng, LDP, HSRP for IPv4 and IPv6, GLBP, and BFD's control, echo, multihop and bundle ports.
+    const ROUTERS_PORTS: [u16; 10] = [520, 521, 646, 1985, 2029, 3222, 3784, 3785, 4784, 6784];
+    const ROUTER_ADVERTISEMENT: u8 = 134;
     let after = |len: usize| ip.get(len..).unwrap_or_default();
     let (protocol, payload) = match *ip {
         [first @ 0x45..=0x4f, _, _, _, _, _, _, _, _, protocol, ..] => {
@@ -55,7 +79,12 @@ fn is_discovery(ip: &[u8]) -> bool {
     match (protocol, payload) {
         // Listeners' reports, and solicitations of routers and neighbours.
         (IGMP, _) | (ICMPV6, [131..=133 | 135 | 143, ..]) => true,
-        (UDP, &[_, _, high, low, ..]) => PORTS.contains(&u16::from_be_bytes([high, low])),
+        (UDP, &[_, _, high, low, ..]) => {
+            let port = u16::from_be_bytes([high, low]);
+            PORTS.contains(&port) || (is_strangers && !ROUTERS_PORTS.contains(&port))
+        }
+        (ICMPV6, [ROUTER_ADVERTISEMENT, ..]) => false,
+        (ICMP | ICMPV6, _) => is_strangers,
         _ => false,
     }
 }

@@ -23,6 +23,7 @@ mod tunnel_ends;
 mod unread;
 
 pub use bits::set_bits;
+pub use host::Stations;
 pub use key::{FlowKey, KeyWords, Side};
 pub use link::link_type;
 pub use parsed::{Brief, Flow, Parsed, RareOptions};

@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 use std::ops::Range;
 
-use crosstap_packet::{Frame, Marks, Parsed, Parser, Skip, SkipCounts, parse_plain};
+use crosstap_packet::{Frame, Marks, Parsed, Parser, Skip, SkipCounts, Stations, parse_plain};
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +39,8 @@ struct Intake {
     parser: Parser,
     counters: ParseCounters,
     gap_us: Option<Range<u64>>,
+    /// Those of the last packet.
+    stations: Stations,
 }
 
 impl Intake {
@@ -55,6 +57,7 @@ impl Intake {
             return false;
         }
         self.counters.packets += 1;
+        self.stations.note(frame.data);
         if restamped {
             self.counters.restamped += 1;
             packet.brief.add_marks(Marks::RESTAMPED);
@@ -147,14 +150,14 @@ impl<C: Cutter> Feed<C> {
             let (mut last_us, pause_us, end_us) =
                 routine.map_or((0, 0, 0), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
             let (first_us, mut free) = (last_us, places.iter_mut());
-            let mut place = free.next();
+            let (mut place, mut last_packet) = (free.next(), &[][..]);
             let interruption = loop {
                 let Some(out) = &mut place else { break None };
                 let Some(frame) = frames.next() else { break Some(None) };
                 let is_routine = frame.time_us.wrapping_sub(last_us) <= pause_us && frame.time_us < end_us;
                 let time = frame.time_us.wrapping_sub(origin_us) as u32;
                 match if is_routine { parse_plain(simd, &frame, time, out) } else { None } {
-                    Some(Ok(())) => place = free.next(),
+                    Some(Ok(())) => (place, last_packet) = (free.next(), frame.data),
                     Some(Err(skip)) => self.intake.counters.skipped.add(skip),
                     None => {
                         std::hint::cold_path();
@@ -163,6 +166,7 @@ impl<C: Cutter> Feed<C> {
                 }
                 last_us = frame.time_us;
             };
+            self.intake.stations.note(last_packet);
             let left = free.len() + usize::from(place.is_some());
             let taken = places.len() - left;
             if last_us > first_us {
@@ -250,7 +254,10 @@ impl<C: Cutter> Feed<C> {
         let is_packet = self.intake.parse(&frame, restamped, &mut parsed);
         if !self.darkness.pass_frame(time_us) {
             let activity = self.batcher.open_step().sorter.activity();
-            let dark_us = if !is_packet && self.may_have_hosts_frames && frame.may_be_hosts_own() {
+            let dark_us = if !is_packet
+                && self.may_have_hosts_frames
+                && frame.may_be_hosts_own(&self.intake.stations)
+            {
                 // It shows that time has passed, but not that the mirror works.
                 self.darkness.at(time_us, activity).1
             } else {

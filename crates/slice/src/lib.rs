@@ -27,3 +27,7 @@ pub use open_step::{Cutter, OpenStep, WINDOW_US};
 pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};
 pub use step::{ClosedStep, SortedRuns, StepSize, StepSorter};
+
+/// A capture that ends in mid-traffic has a gap from this long after it stopped. If all others have stopped by then,
+/// only connections with a packet in between are partial. A gap would mark all of their last `idle-timeout`.
+pub const STOPPING_US: u64 = 1_000_000;

@@ -25,9 +25,48 @@ fn a_capture_that_stops_under_a_second_early_is_missing_meanwhile() {
     for (a, b) in [(&clients, &servers), (&servers, &clients)] {
         let stopping = |early_us| two_taps(&before(a, 30 * SECOND), &before(b, 30 * SECOND - early_us));
         let whole = stopping(0);
-        assert!(!whole.partial().contains(&true) && !stopping(50_000).partial().contains(&true));
+        assert!(!whole.partial().contains(&true));
         for early_us in [150_000, 500_000, 950_000] {
             stopping(early_us).assert_right_or_partial(&whole);
+        }
+    }
+}
+
+#[test]
+fn captures_that_stop_a_moment_apart_are_partial_only_where_a_packet_came_meanwhile() {
+    let (clients, servers) = split(&downloads(0, 16, 20));
+    for (early_us, (a, b)) in [50_000, 90_000].into_iter().zip([(&clients, &servers), (&servers, &clients)]) {
+        let b = before(b, 15 * SECOND - early_us);
+        let stop_us = b.last().unwrap().time_us;
+        let run = two_taps(&before(a, 15 * SECOND), &b);
+        // The whole records are those of captures that stop together.
+        run.assert_right_or_partial(&two_taps(&before(a, stop_us - START_US + 1), &b));
+        let later = Vec::from_iter(run.records.iter().map(|record| record.last_seen_us > stop_us as u64));
+        assert_eq!(run.partial(), later);
+    }
+}
+
+#[test]
+fn captures_that_start_and_stop_together_in_mid_traffic_are_whole_though_a_clock_is_off() {
+    let frames = during(&downloads(0, 12, 20), 2..10);
+    let (a, b) = split(&frames);
+    for off_us in [-400_000, -200_000, -25_000, 0, 25_000, 200_000, 400_000] {
+        assert!(!two_taps(&a, &shifted(&b, off_us)).partial().contains(&true), "{off_us}");
+    }
+    let (a, b) = split(&during(&downloads(0, 18, 300), 1..16));
+    assert!(!two_taps(&a, &b).partial().contains(&true));
+}
+
+#[test]
+fn a_late_start_shows_on_either_side_and_among_the_shortest_connections() {
+    let brief = (0..2500).flat_map(|at| download(20_000 + at, i64::from(at) * 10_000, 0, 0));
+    let mut brief = Vec::from_iter(brief.take(6000));
+    brief.sort_by_key(|frame| frame.time_us);
+    for (clients, servers) in [split(&downloads(0, 10, 20)), split(&brief)] {
+        for (a, b) in [(&clients, &servers), (&servers, &clients)] {
+            for late_us in [200_000, 450_000, 700_000] {
+                assert!(two_taps(a, &b[before(b, late_us).len()..]).partial()[0], "{late_us}");
+            }
         }
     }
 }
@@ -39,23 +78,28 @@ fn assert_none_is_whole_and_one_way(run: &Run) {
     assert!(!run.records.iter().any(is_wrong), "a record is whole and one-way");
 }
 
-/// An open bug: see journal/bugs/captures-that-stop-apart.md.
 #[test]
-#[should_panic(expected = "a record is whole and one-way")]
 fn a_long_capture_that_stops_under_a_second_early_is_missing_meanwhile() {
     let (a, b) = split(&downloads(0, 16, 300));
     assert_none_is_whole_and_one_way(&two_taps(&before(&a, 15 * SECOND), &before(&b, 14_050_000)));
 }
 
-/// An open bug, likewise.
 #[test]
-#[should_panic(expected = "a record is whole and one-way")]
 fn a_capture_that_starts_under_a_second_late_is_missing_meanwhile() {
     let (a, b) = split(&downloads(0, 16, 20));
     assert_none_is_whole_and_one_way(&two_taps(&a, &b[before(&b, 950_000).len()..]));
 }
 
-/// Both files are the same whether the link paused for 5 s, or a file with those seconds is missing.
+/// An open bug: see journal/bugs/captures-that-stop-apart.md.
+#[test]
+#[should_panic(expected = "a record is whole and one-way")]
+fn a_capture_that_starts_a_moment_late_is_missing_meanwhile() {
+    let frames = [download(1, 0, 0, 0), shifted(&downloads(0, 4, 20), 80_000)].concat();
+    let (a, b) = split(&frames);
+    assert_none_is_whole_and_one_way(&two_taps(&a, &b[before(&b, 80_000).len()..]));
+}
+
+/// The traffic runs out in the first file, and begins anew 5 s later in the second.
 fn has_partial_records(names: [&str; 2]) -> bool {
     let files = [(names[0], pcap(&downloads(0, 10, 2))), (names[1], pcap(&downloads(15, 25, 2)))];
     Folder::of(&files).run("*").partial().contains(&true)
@@ -68,9 +112,23 @@ fn a_counter_tells_a_pause_at_the_change_of_file_from_a_missing_file() {
     assert!(has_partial_records(["t.pcap", "t.pcap2"]));
 }
 
-/// It cannot be known: see journal/bugs/rotation-in-a-pause.md.
 #[test]
-#[should_panic(expected = "a complete rotation has partial records")]
 fn a_pause_at_the_change_of_file_is_no_gap_without_a_counter() {
     assert!(!has_partial_records(["t-1000.pcap", "t-1015.pcap"]), "a complete rotation has partial records");
+}
+
+#[test]
+fn a_silence_at_the_change_of_file_is_a_gap_unless_the_traffic_ran_out_and_began_anew() {
+    let is_gap = |early: &[Frame], late: &[Frame]| {
+        Folder::of(&[("t-1000.pcap", pcap(early)), ("t-1015.pcap", pcap(late))])
+            .run("*")
+            .partial()
+            .contains(&true)
+    };
+    let (early, late) = (downloads(0, 10, 2), downloads(15, 25, 2));
+    assert!(is_gap(&during(&early, 0..9), &late) && is_gap(&early, &during(&late, 16..99)));
+    // Between connections that come one at a time, any cut looks like that.
+    let single =
+        Vec::from_iter((0..250).flat_map(|at| download(20_000 + at, i64::from(at) * 100_000, 1, 1000)));
+    assert!(is_gap(&during(&single, 0..10), &during(&single, 15..25)));
 }

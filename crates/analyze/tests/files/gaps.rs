@@ -68,11 +68,25 @@ fn a_route_change_is_no_gap_though_the_new_tap_misses_a_last_segment() {
     assert_eq!(rerouted_over_b(0..40).partial(), [false; 2]);
 }
 
-/// An open bug: see journal/bugs/w6-missing-time.md.
 #[test]
-#[should_panic(expected = "the detour's tap is called missing")]
 fn a_route_that_returns_is_no_gap_though_its_tap_misses_a_last_segment() {
     assert_eq!(rerouted_over_b(20..60).partial(), [false; 2], "the detour's tap is called missing");
+}
+
+#[test]
+fn a_detour_of_many_connections_is_no_gap_but_a_sprayed_tap_that_stops_is() {
+    let (acks, data) = split(&downloads(30, 1000, 450));
+    for (moved, other) in [(&acks, &data), (&data, &acks)] {
+        let partial = |b: &[Frame], c: &[Frame]| {
+            Folder::of(&[("a", pcap(&during(other, 0..8))), ("b", pcap(b)), ("c", pcap(c))])
+                .run("a b c")
+                .partial()
+        };
+        let around = [during(moved, 0..2), during(moved, 5..8)].concat();
+        assert_eq!(partial(&during(moved, 2..5), &around), [false; 30]);
+        let half = |half| Vec::from_iter(moved.iter().filter(|frame| frame.data[19] % 2 == half).cloned());
+        assert_eq!(partial(&during(&half(0), 0..5), &during(&half(1), 0..8)), [true; 30]);
+    }
 }
 
 #[test]
@@ -367,13 +381,38 @@ fn frames_that_the_capturing_host_may_have_sent_do_not_end_a_dark_mirrors_gap() 
     }
 }
 
-/// An open bug: see journal/bugs/hosts-own-frames.md.
 #[test]
-#[should_panic(expected = "a record is whole and lacks the dark tap's packets")]
 fn a_ping_from_the_capturing_host_does_not_end_a_dark_mirrors_gap() {
     let taps = generated("carrier,taps=2,pps=1k,duration=90s");
     let (whole, found) = (two_taps(&taps[0], &taps[1]).records, dark_but_for(&taps, &ipv6(58, 128)).records);
     let is_wrong = |record| !whole.contains(record);
     let mut unmarked = found.iter().filter(|record| record.partial_scope().is_none());
     assert!(!unmarked.any(is_wrong), "a record is whole and lacks the dark tap's packets");
+}
+
+#[test]
+fn udp_shows_that_a_mirror_works_only_from_a_station_that_carried_tcp_or_between_routers() {
+    let frames = downloads(1000, 10_000, 20);
+    let is_dark = |source: u8, port: u16, through_pipe: bool| {
+        let datagram = |second: i64| {
+            let mut frame = frames[0].clone();
+            (frame.time_us, frame.data[11], frame.data[23]) = (START_US + second * SECOND, source, 17);
+            frame.data[36..40].copy_from_slice(&[port.to_be_bytes(), [0, 20]].concat());
+            frame
+        };
+        let file =
+            pcap(&[during(&frames, 0..4), (5..9).map(datagram).collect(), during(&frames, 9..11)].concat());
+        let folder = Folder::of(&[("file", file.clone())]);
+        through_pipe.then(|| folder.add_pipe("pipe", file));
+        folder
+            .run(if through_pipe { "pipe" } else { "file" })
+            .records
+            .iter()
+            .any(|r| !r.missing_taps.is_empty())
+    };
+    let (station, host, ntp, syslog, bfd) = (0, 1, 123, 514, 3784);
+    for through_pipe in [false, true] {
+        assert!(is_dark(host, ntp, through_pipe) && is_dark(host, syslog, through_pipe));
+        assert!(!is_dark(station, ntp, through_pipe) && !is_dark(host, bfd, through_pipe));
+    }
 }

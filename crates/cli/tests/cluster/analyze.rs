@@ -175,3 +175,28 @@ fn a_truncated_file_that_is_the_last_to_end_leaves_a_clusters_open_records_parti
     let records = read(&dir.path().join("c/records"), &mut Labels::default());
     assert_eq!(Vec::from_iter(records.iter().map(|record| record.partial_reasons.is_empty())), [false]);
 }
+
+#[test]
+fn captures_that_stop_a_moment_apart_have_the_same_few_partial_records_in_a_cluster() {
+    let dir = TempDir::new().unwrap();
+    let (traffic, cluster, analysed) = (dir.path().join("t"), dir.path().join("c"), dir.path().join("a"));
+    succeed(crosstap("gen carrier,taps=2,pps=4k,duration=8s --out").arg(&traffic));
+    let files = ["dc1-tap1.pcap", "dc2-tap2.pcap"].map(|name| traffic.join(name));
+    let mut second = None;
+    for (file, stop_us) in files.iter().zip([100_000, 190_000]) {
+        let (bytes, mut cut) = (std::fs::read(file).unwrap(), HEADER_BYTES);
+        let word = |at: usize| u32::from_le_bytes(*bytes[at..].first_chunk().unwrap());
+        let second = *second.get_or_insert(word(cut) + 5);
+        let per_us = if word(0) == 0xa1b2_c3d4 { 1 } else { 1000 };
+        while (word(cut), word(cut + 4) / per_us) < (second, stop_us) {
+            cut += 16 + word(cut + 8) as usize;
+        }
+        std::fs::write(file, &bytes[..cut]).unwrap();
+    }
+    succeed(crosstap("demo --dir").arg(&cluster).args(&files));
+    succeed(crosstap("analyze --out").arg(&analysed).args(&files));
+    let records = read(&analysed, &mut Labels::default());
+    let partial = records.iter().filter(|record| !record.missing_taps.is_empty()).count();
+    assert!((1..records.len() / 2).contains(&partial), "{partial} of {}", records.len());
+    crate::harness::assert_same_records(&cluster.join("records"), &analysed);
+}

@@ -182,7 +182,12 @@ impl Shard {
         }
         if let Some(end_us) = end_us {
             self.changed |= self.open_connections() > 0;
-            self.tracker.finish(if end_us > analysed_us { end_us } else { to_us }, out);
+            let missing_from_us = (0..).zip(taps).filter_map(|(id, tap)| Some((id, tap.missing_from_us?)));
+            self.tracker.finish_captures(
+                if end_us > analysed_us { end_us } else { to_us },
+                missing_from_us,
+                out,
+            );
             self.ended = true;
         }
         self.tracker.advance(to_us, out);
