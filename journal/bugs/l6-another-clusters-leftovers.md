@@ -6,7 +6,7 @@
 | Nodes that had lost only `raft/` founded a cluster over their pieces. | Founding looked only at the logs. | Each node reports whether it has pieces, and none is founded while any has. |
 | A node with an empty disk and its first configuration founded a second cluster on the sink. | The same. | The founder waits while the sink has any node's mark, or cannot be read. Removing `nodes/` is the way on. |
 | A new cluster ran on an old one's data directories, and exported nothing. | Nothing tied a directory to its credentials. | `DATA/cluster` holds the name of the cluster's marker. |
-| A first start marked an unmounted sink's mount point. | Any node of a new cluster marked whatever was there. | Only `init` and the founder mark, and the founder takes no empty directory on its own disk. |
+| A first start marked an unmounted sink's mount point. | Any node of a new cluster marked whatever was there. | Only the founder marks, and it takes no empty directory on its own disk. |
 
 A flag for founding anew was rejected: left in a unit file, it would switch the check off for good.
 
@@ -18,15 +18,17 @@ in the sink that it last used. If those do not tell either, it runs, and is judg
 Reading the largest deltas locked a cluster out of its own directories, if an earlier release had founded it over another's pieces: those can stay on the disk.
 The founder also replaced `init`'s marker, which it cannot do to another user's in a sticky directory.
 
-**Still open.** `init` marks no empty mount point that `/etc/fstab` lists. One that is bare at `init` and is mounted by hand or by a mount unit
-is taken for the sink: it is an empty directory on the host's disk, exactly like one that was made for the records. Refusing both would stop every first start after
-`mkdir` and `init`. The packaged unit waits for the mounts of `/srv/crosstap`, and nodes on other hosts do not confirm such a sink.
-The expected failure is `init_marks_no_directory_that_is_to_be_mounted_by_hand`.
+**A mount point that is bare at `init`.** `init` left the marker in it, unless `/etc/fstab` listed it. The cluster then ran on the mounted directory, but wrote under the mount point, in
+silence, whenever the mount was away. Now `init` leaves a note that is no marker, and only the founder marks. The founder also consults `/etc/fstab`, and touches no mount point of another
+name, since a hung one stalled `init`. `init` warns after 10 s if the sink itself hangs.
 
-A cluster that an earlier release founded over another's pieces, and that has stored next to no connections since, is still refused. Its pieces look
+If the mount is still away at the first start, and is not listed, the directory is exactly like one that was made for the records, and becomes the sink. Refusing both would stop every first start after
+`mkdir` and `init`. Nothing is lost then: the records are in that directory. Nodes on other hosts do not confirm it. A later mount hides the marker, so records wait in the outbox, and the warning says where the earlier ones lie.
+
+**Still open.** A cluster that an earlier release founded over another's pieces, and that has stored next to no connections since, is still refused. Its pieces look
 exactly like the other cluster's directory. The expected failure is `a_cluster_that_has_stored_nothing_over_anothers_pieces_keeps_its_data_directory`.
 
 **Cost.** A first start needs its sink. One whose sink is an empty local directory that `init` did not see needs a `touch`.
 
 **Tests.** `crates/cli/tests/cluster/founding.rs`, those in `crates/node/src/data_dir.rs` and `founding.rs`,
-`a_data_directory_is_refused_under_other_credentials_whatever_its_sink_shows`, and `a_stale_object_does_not_hide_a_newer_one_with_its_id`.
+`a_data_directory_is_refused_under_other_credentials_whatever_its_sink_shows`, `a_cluster_that_has_stored_nothing_over_…`, and `a_stale_object_does_not_hide_a_newer_one_with_its_id`.

@@ -2,16 +2,20 @@
 
 use std::fs;
 use std::io;
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use crosstap_config::{Config, Identity};
+use crosstap_config::Config;
 use crosstap_export::layout;
 use crosstap_sink::{Sink, off_thread};
 
 const SINK_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// It is no marker, since it may lie in a bare mount point. Nodes would write there whenever the mount is away.
+const SEEN_BY_INIT: &str = ".crosstap.init";
 
 #[derive(Clone)]
 pub struct NewSink {
@@ -33,7 +37,8 @@ impl NewSink {
         let NewSink { address, marker, data_dir } = self.clone();
         if Sink::open_marked(&address, None)?.is_directory() {
             let path = std::path::absolute(&address)?;
-            let is_bare = off_thread(move || may_be_unmounted(&path, &data_dir)).await;
+            let fstab = || fs::read_to_string("/etc/fstab").unwrap_or_default();
+            let is_bare = off_thread(move || may_be_unmounted(&path, &data_dir, &fstab())).await;
             ensure!(
                 !is_bare.with_context(|| format!("cannot look at the sink {address}"))?,
                 "the sink {address} may be unmounted; mount it, or if it is on this disk, create the empty file \
@@ -48,78 +53,102 @@ impl NewSink {
             sink.address(),
             sink.location(layout::NODES)
         );
-        // One that `init` made may be another user's, which this one cannot replace.
+        // One that is there may be another user's, which this one cannot replace.
         if sink.is_directory() && sink.get(&marker).await.is_err() {
             sink.put(&marker, Default::default()).await?;
+            _ = sink.delete(SEEN_BY_INIT).await;
         }
         Ok(())
     }
 }
 
-/// Marks a new configuration's sink, if that is a directory that exists here. Nodes would take an empty one for a
-/// bare mount point.
+/// Leaves [`SEEN_BY_INIT`] in a new configuration's sink, if that is a directory that exists here. The founder would
+/// take an empty one for a bare mount point.
 pub fn mark_existing_sink(dir: &Path, config: &Config) -> anyhow::Result<()> {
-    let config = Config { dir: dir.into(), ..config.clone() };
-    let marker = layout::marker_name(&config.credentials(&Identity::Admin)?.hash_key());
-    let fstab = fs::read_to_string("/etc/fstab").unwrap_or_default();
-    // It may be another machine's, or another user's. The founder then says what it needs.
-    _ = mark_unless_bare(&dir.join(&config.sink), &marker, &fstab);
+    let sink = dir.join(&config.sink);
+    if !note_within(&sink, SINK_TIMEOUT)? {
+        tracing::warn!("the sink {} does not answer; no cluster is founded until it does", sink.display());
+    }
     Ok(())
 }
 
-fn mark_unless_bare(sink: &Path, marker: &str, fstab: &str) -> io::Result<()> {
-    let sink = sink.canonicalize()?;
-    if mount_points(fstab).any(|point| point == sink) && may_be_unmounted(&sink, &sink)? {
-        return Ok(());
-    }
-    let file = fs::File::create(sink.join(marker))?;
-    // It is empty, and the nodes may run as another user.
-    file.set_permissions(fs::Permissions::from_mode(0o644))?;
-    file.sync_all()
+/// False if the sink hangs.
+fn note_within(sink: &Path, limit: Duration) -> io::Result<bool> {
+    let (note, (done, answer)) = (sink.join(SEEN_BY_INIT), mpsc::channel());
+    std::thread::Builder::new()
+        .spawn(move || done.send(fs::File::create(note).and_then(|file| file.sync_all())))?;
+    // After an error it may be another machine's, or another user's. The founder then says what it needs.
+    Ok(answer.recv_timeout(limit).is_ok())
 }
 
-fn mount_points(fstab: &str) -> impl Iterator<Item = PathBuf> {
+/// Whether `fstab` has a mount point at `sink`. Those of other names are not touched, since they may hang.
+fn is_listed(sink: &Path, fstab: &str) -> io::Result<bool> {
+    let real = sink.canonicalize()?;
     let entries = fstab.lines().filter(|line| !line.trim_start().starts_with('#'));
-    entries.filter_map(|line| fs::canonicalize(line.split_whitespace().nth(1)?.replace(r"\040", " ")).ok())
+    Ok(entries
+        .filter_map(|line| Some(PathBuf::from(line.split_whitespace().nth(1)?.replace(r"\040", " "))))
+        .filter(|point| [sink.file_name(), real.file_name()].contains(&point.file_name()))
+        .any(|point| point.canonicalize().is_ok_and(|point| point == real)))
 }
 
 /// Whether the last directory that exists on the way to `sink` is empty, on one of this host's own file systems.
-fn may_be_unmounted(sink: &Path, data_dir: &Path) -> io::Result<bool> {
+/// One that `init` has seen passes, unless `fstab` lists it.
+fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str) -> io::Result<bool> {
     let last = sink.ancestors().find(|path| path.exists()).unwrap_or(sink);
     let device = |path: &Path| path.metadata().map(|metadata| metadata.dev());
     let own = device(last)?;
-    Ok(fs::read_dir(last)?.next().is_none()
-        && own == device(&last.join(".."))?
-        && [device(Path::new("/"))?, device(data_dir)?].contains(&own))
+    let names =
+        fs::read_dir(last)?.take(2).map(|entry| Ok(entry?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    if own != device(&last.join(".."))? {
+        return Ok(false);
+    }
+    if names == [SEEN_BY_INIT] {
+        return is_listed(last, fstab);
+    }
+    Ok(names.is_empty() && [device(Path::new("/"))?, device(data_dir)?].contains(&own))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// The mode of the marker that `init` leaves in an empty directory. `SINK` in `fstab` stands for that.
-    fn marker_mode(fstab: &str) -> Option<u32> {
-        let dir = tempfile::tempdir().unwrap();
-        let sink = dir.path().join("the sink");
+    fn seen_by_init(dir: &Path) -> PathBuf {
+        let sink = dir.join("the sink");
         fs::create_dir(&sink).unwrap();
-        let fstab = fstab.replace("SINK", &format!(r"{}/the\040sink/", dir.path().display()));
-        mark_unless_bare(&sink, "marker", &fstab).unwrap();
-        Some(sink.join("marker").metadata().ok()?.mode() & 0o777)
+        assert!(note_within(&sink, Duration::MAX).unwrap());
+        sink
     }
 
     #[test]
-    fn init_marks_a_directory_for_any_user_but_no_mount_point_that_is_listed_and_bare() {
-        assert_eq!(
-            marker_mode("/dev/sda1 / ext4 defaults 0 1\n #nas:/records SINK nfs defaults\n"),
-            Some(0o644)
-        );
-        assert_eq!(marker_mode("\nnas:/records\tSINK nfs defaults 0 0\n"), None);
+    fn the_founder_takes_a_directory_that_init_has_seen_but_no_mount_point_that_is_listed_and_bare() {
+        let dir = tempfile::tempdir().unwrap();
+        let sink = seen_by_init(dir.path());
+        let waits = |fstab: &str| {
+            let fstab = fstab.replace("SINK", &format!(r"{}/the\040sink/", dir.path().display()));
+            may_be_unmounted(&sink, dir.path(), &fstab).unwrap()
+        };
+        assert!(!waits("/dev/sda1 / ext4 defaults 0 1\n #nas:/records SINK nfs defaults\n"));
+        assert!(waits("\nnas:/records\tSINK nfs defaults 0 0\n"));
+        fs::remove_file(sink.join(SEEN_BY_INIT)).unwrap();
+        assert!(waits(""));
     }
 
-    /// An open bug: see journal/bugs/l6-another-clusters-leftovers.md.
     #[test]
-    #[should_panic(expected = "a bare mount point was marked")]
     fn init_marks_no_directory_that_is_to_be_mounted_by_hand() {
-        assert!(marker_mode("").is_none(), "a bare mount point was marked");
+        let dir = tempfile::tempdir().unwrap();
+        let is_marker =
+            |file: fs::DirEntry| file.file_name().to_str().unwrap().starts_with(layout::MARKER_PREFIX);
+        let mut files = seen_by_init(dir.path()).read_dir().unwrap().flatten();
+        assert!(!files.any(is_marker), "a bare mount point was marked");
+    }
+
+    #[test]
+    fn init_does_not_wait_for_ever_on_a_sink_that_hangs() {
+        let sink = tempfile::tempdir().unwrap();
+        // Opening a pipe hangs until it has a reader.
+        let note = sink.path().join(SEEN_BY_INIT);
+        assert!(std::process::Command::new("mkfifo").arg(&note).status().unwrap().success());
+        assert!(!note_within(sink.path(), Duration::from_millis(10)).unwrap());
+        fs::File::open(note).unwrap();
     }
 }

@@ -100,3 +100,32 @@ fn a_first_start_waits_for_a_sink_that_was_unmounted_since_init() {
         std::thread::sleep(Duration::from_millis(50));
     }
 }
+
+#[test]
+fn nodes_write_nothing_under_a_mount_point_that_was_bare_at_init() {
+    let dir = tempfile::tempdir().unwrap();
+    let [sink, bare, mounted] = ["sink", "bare", "mounted"].map(|name| dir.path().join(name));
+    let port = crosstap_local::reserve_port().unwrap();
+    fs::create_dir(&sink).unwrap();
+    let init = format!("init c --shards 8 --sink sink --node n1={}", port.local_addr().unwrap());
+    succeed(crosstap(&init).current_dir(&dir));
+    fs::rename(&sink, &bare).unwrap();
+    fs::create_dir_all(sink.join("lost+found")).unwrap();
+    let start = || Job::start(crosstap("node --name n1 --memory 256MiB --config c").current_dir(&dir));
+    let wait_until = |node: &Job, is_so: &dyn Fn() -> bool| {
+        let began = Instant::now();
+        while !is_so() {
+            assert!(began.elapsed() < LIMIT, "{}", node.process.output());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+    };
+    let node = start();
+    wait_until(&node, &|| sink.join("nodes/n1.mark").exists());
+    drop(node);
+
+    fs::rename(&sink, mounted).unwrap();
+    fs::rename(&bare, &sink).unwrap();
+    let node = start();
+    wait_until(&node, &|| node.has_printed("the sink is unmounted") || sink.join("nodes").exists());
+    assert!(!sink.join("nodes").exists(), "the node took the bare mount point for its sink");
+}

@@ -34,7 +34,8 @@ impl Directory {
             // NFS may answer a stat from its cache, but asks the server when a file is opened.
             open_file(&root, marker).map_err(|error| {
                 io::Error::other(format!(
-                    "the sink is unmounted, moved or replaced: its marker {marker} cannot be opened: {error}"
+                    "the sink is unmounted, moved or replaced: its marker {marker} cannot be opened: {error}. If it \
+                     has only just been mounted, earlier records lie under the mount point"
                 ))
             })?;
         }
