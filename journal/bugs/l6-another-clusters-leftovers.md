@@ -25,8 +25,8 @@ name, since a hung one stalled `init`. `init` warns after 10 s if the sink itsel
 If the mount is still away at the first start, and is not listed, the directory is exactly like one that was made for the records, and becomes the sink. Refusing both would stop every first start after
 `mkdir` and `init`. Nothing is lost then: the records are in that directory. Nodes on other hosts do not confirm it. A later mount hides the marker, so records wait in the outbox, and the warning says where the earlier ones lie.
 
-**Still open.** A cluster that an earlier release founded over another's pieces, and that has stored next to no connections since, is still refused. Its pieces look
-exactly like the other cluster's directory. The expected failure is `a_cluster_that_has_stored_nothing_over_anothers_pieces_keeps_its_data_directory`.
+**A cluster that was founded over another's pieces** by an earlier release, and had stored next to no connections since, was refused its directories. Its pieces look like the other cluster's,
+but its Raft log does not name them. After a misplaced connection the node now judges again, by the deltas that the log names. Without a sound log it still refuses.
 
 **Cost.** A first start needs its sink. One whose sink is an empty local directory that `init` did not see needs a `touch`.
 

@@ -25,6 +25,7 @@ use tokio::sync::watch;
 pub use crate::boot::Founding;
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
+pub use crate::machine::latest_state;
 pub use crate::rpc::RaftMessages;
 use crate::store::Store;
 

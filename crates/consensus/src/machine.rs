@@ -1,6 +1,7 @@
 //! Applies committed entries to the application's [`Machine`], and takes and installs its snapshots.
 
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
@@ -10,7 +11,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::watch;
 
 use crate::Machine;
-use crate::store::{Record, Store};
+use crate::store::{self, Record, Store};
 use crate::types::{Entry, LogId, Snapshot, SnapshotData, SnapshotMeta, Types, decode, encode};
 
 #[derive(Clone)]
@@ -63,6 +64,20 @@ impl<M: Machine> StateMachine<M> {
         self.applied.last_log_id = Some(entry.log_id);
         Ok(())
     }
+}
+
+/// The state after all entries of the log in `dir`, committed or not. `None` if it is empty or damaged. It blocks, and
+/// fails while a node runs there.
+pub fn latest_state<M: Machine>(dir: &Path) -> io::Result<Option<M>> {
+    let Some(image) = store::read(dir)? else { return Ok(None) };
+    let Some((meta, data)) = &image.snapshot else { return Ok(None) };
+    let mut state: M = decode(&data.state).map_err(unreadable)?;
+    for entry in image.entries.values().filter(|entry| Some(&entry.log_id) > meta.last_log_id.as_ref()) {
+        if let EntryPayload::Normal(command) = &entry.payload {
+            state.apply(&decode(&command.0).map_err(unreadable)?);
+        }
+    }
+    Ok(Some(state))
 }
 
 fn unreadable(error: io::Error) -> io::Error {

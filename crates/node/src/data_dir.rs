@@ -8,10 +8,18 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use crosstap_cluster::state::ClusterState;
+use crosstap_cluster::worker::is_sharded_under;
 use crosstap_export::layout::MARKER_PREFIX;
+use crosstap_protocol::ids::ObjectKey;
 use crosstap_sink::off_thread;
 
 use crate::marker::remembered_sink;
+use crate::replica::Replica;
+use crate::store::Store;
+
+/// How many deltas are read to tell whose an earlier release's data directory is.
+const DELTAS_SAMPLED: usize = 4096;
 
 /// Holds the name of the cluster's marker.
 const OWNER_FILE: &str = "cluster";
@@ -32,6 +40,22 @@ pub fn lock(dir: &Path) -> anyhow::Result<File> {
 
 pub fn has_pieces(dir: &Path) -> io::Result<bool> {
     Ok(names(&dir.join("pieces"))?.iter().any(|name| name.ends_with(".bundle")))
+}
+
+/// Whether the connections in `store` were sharded under `hash_key`. `None` if they are too few to tell.
+///
+/// Earlier releases founded a cluster over another's pieces, and kept them. Its log does not name those.
+pub fn fits_key(dir: &Path, store: &Store, hash_key: [u8; 16], genesis: &ClusterState) -> Option<bool> {
+    let fits = |is_chosen: &dyn Fn(ObjectKey) -> bool| {
+        is_sharded_under(hash_key, genesis, store.deltas(is_chosen).take(DELTAS_SAMPLED))
+    };
+    match fits(&|_| true) {
+        Some(false) if let Ok(Some(Replica(state))) = crosstap_consensus::latest_state(&dir.join("raft")) => {
+            let cluster = state.current();
+            fits(&|key| cluster.object(key.id).is_some_and(|object| object.key() == key))
+        }
+        verdict => verdict,
+    }
 }
 
 /// Notes that the directory is that of the cluster with this marker, or fails if it holds another's state.

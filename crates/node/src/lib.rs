@@ -38,7 +38,7 @@ use copies::Peers;
 use crosstap_cluster::node::Node;
 use crosstap_cluster::settings::Tuning;
 use crosstap_cluster::state::StoredState;
-use crosstap_cluster::worker::{Worker, is_sharded_under};
+use crosstap_cluster::worker::Worker;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Founding, Machine};
 use crosstap_export::PrefixGroups;
@@ -58,9 +58,6 @@ use sink::NodeSink;
 use store::Store;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
-
-/// How many deltas are read to tell whose an earlier release's data directory is.
-const DELTAS_SAMPLED: usize = 4096;
 
 pub struct NodeOptions {
     pub config: Config,
@@ -97,7 +94,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     .with_context(in_data_dir)?;
     let genesis = setup::genesis(config);
     let marker = crosstap_export::layout::marker_name(&credentials.hash_key());
-    let fits = || is_sharded_under(credentials.hash_key(), &genesis, store.deltas().take(DELTAS_SAMPLED));
+    let fits = || data_dir::fits_key(data_dir, &store, credentials.hash_key(), &genesis);
     data_dir::claim(data_dir, &marker, fits).await.with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
     let replica = Replica(StoredState::V2(Arc::new(genesis)));

@@ -122,8 +122,8 @@ impl Store {
         places.into_iter().find_map(|(key, place)| self.read_place(key, place).ok()?)
     }
 
-    /// Reads the deltas one by one, those that were stored last first.
-    pub fn deltas(&self) -> impl Iterator<Item = (ShardId, Bytes)> {
+    /// Reads the chosen deltas one by one, those that were stored last first.
+    pub fn deltas(&self, is_chosen: impl Fn(ObjectKey) -> bool) -> impl Iterator<Item = (ShardId, Bytes)> {
         let mut deltas = Vec::new();
         for (&key, places) in self.places().iter() {
             deltas.extend(places.iter().filter_map(|&place| match place.content {
@@ -131,6 +131,9 @@ impl Store {
                 Content::File(_) => None,
             }));
         }
+        deltas.retain(|&(_, (commit, _), Place { content, checksum, .. })| {
+            is_chosen(ObjectKey { id: ObjectId { commit, content }, checksum })
+        });
         deltas.sort_by_key(|&(_, (_, pack), place)| Reverse((pack, place.len)));
         deltas
             .into_iter()

@@ -225,11 +225,10 @@ fn a_cluster_that_was_founded_over_anothers_pieces_keeps_its_data_directory() {
     start_over_leftovers("v2", "v1", true).unwrap();
 }
 
-/// An open bug: see journal/bugs/l6-another-clusters-leftovers.md.
 #[test]
-#[should_panic(expected = "a cluster with other credentials")]
 fn a_cluster_that_has_stored_nothing_over_anothers_pieces_keeps_its_data_directory() {
     start_over_leftovers("v2", "v1", false).unwrap();
+    start_over_leftovers("v1", "v2", false).unwrap();
 }
 
 /// Covers the Raft log and snapshot, the bundles, the open connections in them, the outbox and a file's feed id.

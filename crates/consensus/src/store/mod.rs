@@ -30,6 +30,12 @@ const REQUEST_BYTES: usize = 1 << 20;
 /// A slower disk than this holds up no election for longer.
 const LONGEST_VOTE_SYNC: Duration = Duration::from_millis(1500);
 
+/// What the directory holds, unless its log is damaged. It blocks, and changes no file.
+pub fn read(dir: &Path) -> io::Result<Option<Image>> {
+    let (_, loaded) = Disk::open(dir)?;
+    Ok((!loaded.damaged).then_some(loaded.image))
+}
+
 #[derive(Clone)]
 pub struct Store {
     image: Arc<Mutex<Image>>,
