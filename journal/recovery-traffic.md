@@ -83,7 +83,7 @@ each through a token bucket of 330 Mb/s that is three quarters full, with BBR. A
 - **Stutter.** A fifth of the taps' segments were sent again. In a minute, a tap's link was silent for over 0.5 s some 400 times and for over 1 s up to four times, as TCP
   doubled its wait. So 2.25 s, which got a node fenced, is only the tail of that. Waiting longer always would break the failover in 4 s. So the leader waits 2 s longer only if some
   owner has lately missed a tap and then heard it again. At first any node counted, and so did one that was rejoining: in the fault test's series of failures,
-  a later cut from the taps then took 4.2 and 4.4 s. With owners only it takes 2.3 to 2.5 s.
+  a later cut from the taps then took 4.2 and 4.4 s. With owners only it takes 2.3 to 2.5 s. It now [takes two stutters](bugs/slow-fencing-after-a-stutter.md).
 - **Stripes are the priority.** TCP shares a link by streams, so 20 streams of copies beside 140 of slices got an eighth of it, and need nearly a third. In four stripes they get
   36%, and only when both compete, which the rule that held taps back could not know. One stream also carries only its send buffer of 4 MB each round trip. On separate
   machines, the last file of a run took up to 5.8 s for 200 MB in one stream, and then 2.4 s for 272 MB in the one node's log that I read. Larger socket buffers would do that too, but need the

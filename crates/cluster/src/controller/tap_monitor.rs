@@ -15,7 +15,8 @@ use crosstap_timing::{RECONNECT_US, SECOND, SILENT_US, SteadyTime};
 /// A full link loses packets, and TCP waits twice as long after each loss in a row: 3.6 s for four. Fencing such a node
 /// would only fill the others' links. So while links stutter, a silence must last this much longer to count.
 const STUTTER_US: u64 = 2 * SECOND;
-/// Links count as stuttering for this long after an owner has missed a tap, and then heard it again.
+/// In a stutter, an owner misses a tap and then hears it again. Links count as stuttering while there have been two
+/// within this time. One alone says nothing of the next, and a full link has dozens.
 const STUTTER_MEMORY_US: u64 = 60 * SECOND;
 
 #[derive(Default)]
@@ -25,6 +26,7 @@ pub struct TapMonitor {
     /// The taps that a few owners missed at the last review, with those owners. Other nodes do not count, since
     /// one that rejoins misses taps until they reach it.
     missed: BTreeSet<(TapId, NodeId)>,
+    last_stutter: Option<SteadyTime>,
     stutters_until: SteadyTime,
     /// Each reported tap's incarnation, and until when reports may still be about the feed before.
     feeds: BTreeMap<TapId, (u32, SteadyTime)>,
@@ -39,6 +41,15 @@ impl TapMonitor {
     /// What became of a missed tap while this node did not lead says nothing about the links.
     pub fn forget_missed(&mut self) {
         self.missed.clear();
+    }
+
+    fn note_stutter(&mut self, now: SteadyTime) {
+        // The links that one break has held up do not all go on at once.
+        if self.last_stutter.is_none_or(|last| now >= last + STUTTER_US)
+            && let Some(last) = self.last_stutter.replace(now)
+        {
+            self.stutters_until = last + STUTTER_MEMORY_US;
+        }
     }
 
     pub fn review(
@@ -63,11 +74,10 @@ impl TapMonitor {
             reports.get(node).is_some_and(|report| !report.lags.iter().any(is_silent))
         };
         if std::mem::take(&mut self.missed).iter().any(is_heard) {
-            self.stutters_until = now + STUTTER_MEMORY_US;
+            self.note_stutter(now);
         }
-        let limit_us = failure_timeout_us + if now < self.stutters_until { STUTTER_US } else { 0 };
         let owns_shards = |node: &NodeId| reports[node].shards > 0;
-        let mut cut_off = BTreeSet::new();
+        let mut silences_us: BTreeMap<NodeId, Vec<u64>> = BTreeMap::new();
         for (&tap, lags) in &by_tap {
             let silent = lags.iter().filter(|(_, lag)| lag.silent_us > 0);
             if is_most(silent.clone().count()) {
@@ -75,9 +85,17 @@ impl TapMonitor {
             } else if self.silent_at.get(&tap).is_none_or(|&silent_at| now >= silent_at + RECONNECT_US) {
                 let owners = silent.clone().map(|&(node, _)| node).filter(owns_shards);
                 self.missed.extend(owners.map(|node| (tap, node)));
-                cut_off.extend(silent.filter(|(_, lag)| lag.silent_us > limit_us).map(|(node, _)| node));
+                silent.for_each(|(node, lag)| silences_us.entry(*node).or_default().push(lag.silent_us));
             }
         }
+        let limit_us = failure_timeout_us + if now < self.stutters_until { STUTTER_US } else { 0 };
+        let running = cluster.taps.iter().filter(|tap| tap.until_us.is_none()).count();
+        silences_us.retain(|_, silences_us| {
+            let over = |limit_us| silences_us.iter().filter(|&&silent_us| silent_us > limit_us).count();
+            // A full link holds up its streams one at a time.
+            over(limit_us) > 0 || over(failure_timeout_us) > (running / 2).max(1)
+        });
+        let mut cut_off: BTreeSet<_> = silences_us.into_keys().collect();
         // If most nodes are cut off from some tap, too few would be left to take over. So owners keep their
         // shards, and one owner's vote is enough to give a tap up.
         let owners_stay = is_most(cut_off.len());
@@ -165,24 +183,60 @@ mod tests {
         assert_eq!(review(&mut TapMonitor::default(), 0, said), (false, vec![]));
     }
 
+    const WELL: (u64, Option<LagReport>) = (0, None);
+
+    fn silent(seconds: u64) -> (u64, Option<LagReport>) {
+        (0, Some(LagReport { silent_us: seconds * SECOND, ..SILENT }))
+    }
+
+    /// The second node, which has so many shards, has missed a tap until each of these seconds.
+    fn after_stutters(seconds: [u64; 2], shards: usize) -> TapMonitor {
+        let mut tap_monitor = TapMonitor::default();
+        for second in seconds {
+            review_with_shards(&mut tap_monitor, second - 1, [WELL, silent(1), WELL], [1, shards, 1]);
+            review(&mut tap_monitor, second, [WELL; 3]);
+        }
+        tap_monitor
+    }
+
     #[test]
-    fn for_a_minute_after_one_link_has_stuttered_another_may_be_silent_for_longer() {
-        let silent = |seconds| (0, Some(LagReport { silent_us: seconds * SECOND, ..SILENT }));
-        let (tap_monitor, well) = (&mut TapMonitor::default(), (0, None));
-        review(tap_monitor, 10, [well, silent(1), well]);
-        review(tap_monitor, 11, [well; 3]);
-        assert_eq!(review(tap_monitor, 69, [silent(3), well, well]), (false, vec![]));
-        assert_eq!(review(tap_monitor, 70, [silent(4), well, well]), (false, vec![0]));
-        assert_eq!(review(tap_monitor, 71, [silent(2), well, well]), (false, vec![0]));
+    fn while_one_link_has_stuttered_twice_in_a_minute_another_may_be_silent_for_longer() {
+        let tap_monitor = &mut after_stutters([11, 13], 1);
+        assert_eq!(review(tap_monitor, 69, [silent(3), WELL, WELL]), (false, vec![]));
+        assert_eq!(review(tap_monitor, 70, [silent(4), WELL, WELL]), (false, vec![0]));
+        assert_eq!(review(tap_monitor, 71, [silent(2), WELL, WELL]), (false, vec![0]));
+    }
+
+    #[test]
+    fn one_break_is_no_sign_of_stuttering_links_and_nor_are_rare_ones() {
+        for seconds in [[11, 12], [11, 71]] {
+            let tap_monitor = &mut after_stutters(seconds, 1);
+            assert_eq!(review(tap_monitor, seconds[1] + 2, [silent(2), WELL, WELL]), (false, vec![0]));
+        }
     }
 
     #[test]
     fn a_node_that_rejoins_is_no_sign_of_stuttering_links() {
-        let silent = |seconds| (0, Some(LagReport { silent_us: seconds * SECOND, ..SILENT }));
-        let (tap_monitor, well) = (&mut TapMonitor::default(), (0, None));
-        review_with_shards(tap_monitor, 10, [well, silent(1), well], [1, 0, 1]);
-        review(tap_monitor, 11, [well; 3]);
-        assert_eq!(review(tap_monitor, 20, [silent(2), well, well]), (false, vec![0]));
+        assert_eq!(review(&mut after_stutters([11, 13], 0), 20, [silent(2), WELL, WELL]), (false, vec![0]));
+    }
+
+    #[test]
+    fn stuttering_links_do_not_excuse_a_node_that_misses_most_taps() {
+        for (taps, missed, is_cut_off) in [(1, 1, false), (2, 2, true), (14, 7, false), (14, 8, true)] {
+            let mut cluster = ClusterState::sample(&[SECOND; 2]);
+            cluster.members.push(cluster.members[0].clone());
+            cluster.taps = vec![cluster.taps[0].clone(); taps].into();
+            let reports = [missed, 0, 0].map(|missed| Report {
+                epoch: Some(0),
+                shards: 1,
+                lags: (0..missed).map(|tap| LagReport { tap, silent_us: 2 * SECOND, ..SILENT }).collect(),
+                ..Report::default()
+            });
+            let reports: Vec<_> = NodeId::all().zip(&reports).collect();
+            let now = SteadyTime::from_micros(20 * SECOND);
+            let findings = after_stutters([11, 13], 1).review(&cluster, &reports, SECOND, now);
+            assert_eq!(findings.cut_off.contains(&NodeId(0)), is_cut_off, "{missed} of {taps}");
+        }
     }
 
     #[test]

@@ -192,20 +192,21 @@ fn a_takeover_excuses_only_the_symptoms_that_it_can_have_caused() {
 
 #[test]
 fn a_leader_that_was_cut_off_does_not_take_that_for_stuttering_links_when_it_leads_again() {
-    // It is cut off from 5 s to 10 s, and from the tap alone after 20 s.
+    // It is cut off from 5 s to 10 s, and from the tap alone after 20 s. Another link stutters once.
     let outcome = play(3, |now_us, node, _, report| {
         let is_cut = (5 * SECOND..10 * SECOND).contains(&now_us);
         let silent_us = now_us.saturating_sub(if is_cut { 5 * SECOND } else { 20 * SECOND });
         let lag = LagReport { tap: 0, silent_us, hung_up: false, give_up_us: 0 };
         report.lags.extend((node.0 == 0 && silent_us > 0).then_some(lag));
+        report
+            .lags
+            .extend((node.0 == 3 && now_us == 15 * SECOND).then_some(LagReport { silent_us: SECOND, ..lag }));
         node.0 == 0 || !is_cut
     });
     assert_eq!(outcome.fenced, [(0, 22)].into());
 }
 
-/// For the first 2 s, a link that is cut looks like one that stutters again.
 #[test]
-#[should_panic(expected = "it kept its shards for 2 s longer")]
 fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
     // Node 3 misses the tap from 5 s to 6 s, and node 4 from 20 s on.
     let outcome = play(3, |now_us, node, _, report| {
