@@ -53,7 +53,11 @@ had gone dark. A deadline runs from the watermark, but the checker took that to 
 ## Seed 1860614: the input ended twice
 It fails as `SilentlyWrong`, on 6bbc475 and a72db07. All taps read recordings. One was retired and the others finished, so a connection was rightly closed as
 `end_of_feed`. Then the retired tap was added again, and sent three more of its packets. The reference knows only that last end. This is the false alarm of
-[seed 1701399](w15-silently-wrong-seeds.md), and the checker was again left as strict as it is.
+[seed 1701399](w15-silently-wrong-seeds.md), and the checker's fault.
+
+It now notes each time that all feeds had ended before a tap was added. Whether a shard reached such an end first is a race, so the one tracker is run for
+each possible history, and all of a key's records must fit one of them. Accepting `end_of_feed` for `idle` would have been looser, and would not cover the later packets,
+which begin a new record. Seeds with one end are checked as before. The seed is in `seeds_that_found_bugs_pass`.
 
 ## The last runs
 N is each of the six families' first digit, 0 to 5.

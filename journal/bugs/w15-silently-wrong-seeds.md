@@ -16,7 +16,7 @@ One tap read a recording among live ones, and all taps died. The cluster waited 
 The operator retired all taps, so the input ended there, and a connection that was last seen at 2.4 s was rightly closed as `end_of_feed`.
 Then two taps were added again, and ended at 79.8 s. The reference tracker knows only that last end, so it had the record as `idle`.
 
-The checker was left as strict as it is: it can only raise a false alarm here. With recorded taps only, an `idle-timeout` of 40 s, and
+The checker [now knows of earlier ends](long-property-runs.md#seed-1860614-the-input-ended-twice). Before that, with recorded taps only, an `idle-timeout` of 40 s, and
 those seeds of 1,600,000 to 1,607,999 in which a tap is retired and all die, it raised none.
 
 ## One whole record in 10 M, with dormant evictions: two bugs

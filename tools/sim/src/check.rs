@@ -167,25 +167,39 @@ fn whole_records_are_right(
     exported: &Exported,
 ) -> Result<(), Violation> {
     no_whole_record_lacks_part_of_a_tap(world, reference, exported)?;
-    let &Reference { ref records, ref undecided, ends_in_the_past, .. } = reference;
-    let mut reference = BTreeMap::<_, Vec<_>>::new();
-    records.iter().for_each(|record| reference.entry(key_of(record)).or_default().push(record));
+    let Reference { records, with_earlier_ends, undecided, ends_in_the_past, .. } = reference;
+    let (usual, others) = (by_key(records), Vec::from_iter(with_earlier_ends.iter().map(|all| by_key(all))));
     for (key, records) in exported.iter().filter(|(key, _)| !undecided.contains(key)) {
-        let right = reference.get(key).map_or(&[][..], Vec::as_slice);
-        let mut whole = records.iter().map(|(record, _)| record).filter(|record| has_sure_counts(record));
-        let is_expected = |record: &Record| is_in_reference(record, right);
-        let is_right = |record: &Record| {
-            let closed_early = ends_in_the_past && record.ending == Ending::Idle;
-            is_expected(record)
-                || (closed_early && is_expected(&Record { ending: Ending::EndOfFeed, ..record.clone() }))
+        let records: Vec<_> = records.iter().map(|(record, _)| record).collect();
+        let compare = |right: &BTreeMap<_, Vec<_>>| {
+            compare(&records, right.get(key).map_or(&[][..], Vec::as_slice), *ends_in_the_past)
         };
-        let all: Vec<_> = records.iter().map(|(record, _)| record).collect();
-        early_pieces_add_up(&all, right).map_err(Violation::Miscounted)?;
-        if let Some(record) = whole.find(|record| !is_right(record)) {
-            return Err(Violation::SilentlyWrong(format!("{record:?}\nis none of\n{right:?}")));
+        if !others.iter().any(|other| compare(other).is_ok()) {
+            compare(&usual)?;
         }
     }
     Ok(())
+}
+
+fn by_key(records: &[Record]) -> BTreeMap<FlowKey, Vec<&Record>> {
+    let mut by_key = BTreeMap::<_, Vec<_>>::new();
+    records.iter().for_each(|record| by_key.entry(key_of(record)).or_default().push(record));
+    by_key
+}
+
+/// Holds one key's `records` against the `right` ones.
+fn compare(records: &[&Record], right: &[&Record], ends_in_the_past: bool) -> Result<(), Violation> {
+    let is_right = |record: &Record| {
+        let closed_early = ends_in_the_past && record.ending == Ending::Idle;
+        is_in_reference(record, right)
+            || (closed_early
+                && is_in_reference(&Record { ending: Ending::EndOfFeed, ..record.clone() }, right))
+    };
+    early_pieces_add_up(records, right).map_err(Violation::Miscounted)?;
+    match records.iter().find(|record| has_sure_counts(record) && !is_right(record)) {
+        Some(record) => Err(Violation::SilentlyWrong(format!("{record:?}\nis none of\n{right:?}"))),
+        None => Ok(()),
+    }
 }
 
 /// Whether no fault is said to have changed more than its origin.

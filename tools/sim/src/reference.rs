@@ -15,29 +15,45 @@ use crosstap_verify::Summaries;
 use crate::workload::HASH_KEY;
 use crate::world::World;
 
-/// By tap, the capture time for which the cluster state has declared it, each with the version that did so.
 #[derive(Default)]
-pub struct Declarations(Vec<Vec<(u64, Range<u64>)>>);
+pub struct Declarations {
+    /// By tap, the capture time for which the cluster state has declared it, each with the version that did so.
+    spans: Vec<Vec<(u64, Range<u64>)>>,
+    /// Where the input ends, while all taps have ended.
+    end_us: Option<u64>,
+    /// From each such end until the tap that was declared after it begins.
+    breaks_us: Vec<Range<u64>>,
+}
 
 impl Declarations {
     /// A tap that broke off stays declared, and missing, until it is retired.
     pub fn follow(&mut self, cluster: &ClusterState) {
-        self.0.resize(cluster.taps.len(), Vec::new());
-        for (spans, tap) in self.0.iter_mut().zip(cluster.taps.iter()) {
+        self.spans.resize(cluster.taps.len(), Vec::new());
+        for (spans, tap) in self.spans.iter_mut().zip(cluster.taps.iter()) {
             spans.pop_if(|(version, _)| *version == tap.declared_version);
             spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from_us));
             let until_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX);
             spans.push((tap.declared_version, tap.from_us..until_us));
         }
+        let running = cluster.taps.iter().filter(|tap| tap.until_us.is_none());
+        match running.map(|tap| tap.from_us).min() {
+            Some(from_us) => {
+                self.breaks_us.extend(self.end_us.take().map(|end_us| end_us..from_us.max(end_us)))
+            }
+            None => self.end_us = cluster.taps.iter().filter_map(|tap| tap.until_us).max(),
+        }
     }
 
     fn cover(&self, tap: usize, time_us: u64) -> bool {
-        self.0.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time_us)))
+        self.spans.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time_us)))
     }
 }
 
 pub struct Reference {
     pub records: Vec<Record>,
+    /// A shard that reaches the end of all feeds closes its connections, unless it has heard of a further one by then.
+    /// `records` are those of a shard that always had, and these those of each other history.
+    pub with_earlier_ends: Vec<Vec<Record>>,
     pub summaries: Summaries,
     /// Keys with packets that a tap sent after the time of its retirement, and that got no answer.
     pub undecided: BTreeSet<FlowKey>,
@@ -88,22 +104,39 @@ impl Reference {
         } else {
             world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
         };
-        let (mut tracker, mut scratch) = (Tracker::new(schedule, HASH_KEY), Scratch::default());
-        let mut kept = Kept { records: Vec::new(), exporter: Exporter::new(world.workload.labels().into()) };
-        let out = &mut kept;
-        for (step_us, slices) in steps.into_iter().filter(|(_, slices)| !slices.is_empty()) {
-            tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, &slices, out);
-        }
-        tracker.finish(end_us.unwrap_or(0), out);
+        steps.retain(|_, slices| !slices.is_empty());
+        let track = |breaks_us: Vec<Range<u64>>| {
+            let (mut tracker, mut scratch) = (Tracker::new(schedule.clone(), HASH_KEY), Scratch::default());
+            let mut kept =
+                Kept { records: Vec::new(), exporter: Exporter::new(world.workload.labels().into()) };
+            let mut breaks_us = breaks_us.into_iter().peekable();
+            for (&step_us, slices) in &steps {
+                while let Some(break_us) = breaks_us.next_if(|break_us| break_us.end <= step_us) {
+                    tracker.finish(break_us.start, &mut kept);
+                }
+                tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, slices, &mut kept);
+            }
+            breaks_us.for_each(|break_us| tracker.finish(break_us.start, &mut kept));
+            tracker.finish(end_us.unwrap_or(0), &mut kept);
+            kept
+        };
+        let breaks_us = &world.declarations.breaks_us;
+        let with_earlier_ends = (1..1_u32 << breaks_us.len()).map(|reached| {
+            let is_reached = |index: &usize| reached >> index & 1 == 1;
+            track((0..breaks_us.len()).filter(is_reached).map(|index| breaks_us[index].clone()).collect())
+                .records
+        });
+        let with_earlier_ends = with_earlier_ends.collect();
         let ends_in_the_past =
             world.raft.cluster.taps.iter().any(|tap| {
                 !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
             });
-        let Kept { records, mut exporter } = kept;
+        let Kept { records, mut exporter } = track(Vec::new());
         let files = seal("reference", vec![exporter.cut()]);
         let summaries = Summaries::of(files.iter().map(|file| (file.path.as_str(), &file.bytes[..], 0)));
         Reference {
             records,
+            with_earlier_ends,
             summaries: summaries.expect("they were just written"),
             undecided,
             left_out,
