@@ -13,6 +13,11 @@ use crate::links::Stream;
 use crate::network::Party;
 use crate::world::{Event, World};
 
+/// When a store's link counts as dead.
+const STORE_TIMEOUT_US: u64 = 5 * SECOND;
+/// TCP sends again what a cut has dropped after this time, and then waits twice as long each time.
+const RESEND_US: u64 = SECOND / 4;
+
 /// Holds only what is synced. A write that is under way dies with its process.
 #[derive(Default)]
 pub struct Disk {
@@ -29,14 +34,18 @@ pub struct Call {
     pub request: RequestId,
     pub from: ProcessId,
     pub to: ProcessId,
+    /// For how long cuts have held a store or its answer up.
+    pub held_us: u64,
 }
 
 impl World<'_> {
     pub fn sync(&mut self, call: Call, objects: Vec<Object>) {
-        let (request, timeout_us) = (call.request, 5 * SECOND);
-        let failure = Input::Stored { request, synced: false };
+        if !self.network.calls(call.from.node, call.to.node) {
+            return self.resend(call, |call| Event::Sync(call, objects));
+        }
+        let failure = Input::Stored { request: call.request, synced: false };
         let full = self.hosts[call.to.node].disk.full;
-        if let Some(wait_us) = self.obstacle_us(call, timeout_us).or(full.then_some(0)) {
+        if let Some(wait_us) = self.obstacle_us(call, STORE_TIMEOUT_US).or(full.then_some(0)) {
             return self.post(call.from, wait_us, failure);
         }
         let host = &mut self.hosts[call.to.node];
@@ -50,7 +59,28 @@ impl World<'_> {
             None => host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
         };
         host.disk.packs.insert(pack, objects);
-        self.reply(call, Input::Stored { request, synced: true }, failure, timeout_us);
+        self.answer_store(call);
+    }
+
+    pub fn answer_store(&mut self, call: Call) {
+        let (from, to) = (Party::Node(call.to.node), Party::Node(call.from.node));
+        if !self.network.reaches(from, to) {
+            return self.resend(call, Event::AnswerStore);
+        }
+        let is_reset = call.held_us > 0 && self.has_died(call.to);
+        let answer = Input::Stored { request: call.request, synced: !is_reset };
+        self.post(call.from, self.network.delay_us(from, to), answer);
+    }
+
+    /// Tries `again` what a cut has dropped, or fails the store if its link is dead by then.
+    fn resend(&mut self, call: Call, again: impl FnOnce(Call) -> Event) {
+        let wait_us = call.held_us + RESEND_US;
+        let held_us = call.held_us + wait_us;
+        if held_us < STORE_TIMEOUT_US && !self.has_died(call.from) {
+            return self.schedule(wait_us, again(Call { held_us, ..call }));
+        }
+        let failure = Input::Stored { request: call.request, synced: false };
+        self.post(call.from, STORE_TIMEOUT_US - call.held_us, failure);
     }
 
     pub fn read(&mut self, call: Call, key: ObjectKey) {

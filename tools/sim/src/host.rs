@@ -198,7 +198,8 @@ impl World<'_> {
 
     fn carry_out(&mut self, node: usize, output: Output) {
         let (me, from) = (Party::Node(node), self.current_process(node));
-        let call = |request, to: NodeId| Call { request, from, to: self.current_process(to.index()) };
+        let call =
+            |request, to: NodeId| Call { request, from, to: self.current_process(to.index()), held_us: 0 };
         match output {
             Output::ToWorker { worker, mut job } => {
                 if let (Some(Bug::InRecords), Job::Taps { labels, .. }) = (self.bug, &mut job) {

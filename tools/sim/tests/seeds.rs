@@ -71,7 +71,7 @@ fn seeds_that_found_bugs_pass() {
     check_both_batches([2469, 4181, 4434, 1_000_990, 1_001_699, 1_001_834, 1_003_782].into_iter());
     check_both_batches([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431, 3_001_111].into_iter());
     check([612, 832_106, 970_486, 1_331_433, 4_005_002, 4_340_618].into_iter());
-    check([3_830_371, 3_830_553].into_iter());
+    check([3_830_371, 3_830_553, 20_309, 1_860_614].into_iter());
     check_both_batches([797, 1122, 1889].into_iter());
     check_both_batches([3_000_088, 3_000_358, 3_000_899].into_iter());
     check_both_batches([4_000_003, 4_000_136, 4_000_339, 4_003_085, 4_003_663, 4_003_699].into_iter());

@@ -67,6 +67,7 @@ pub const ALL: &[Scenario] = &[
     scenario("site-20s-follower", SITE, |rig| partitions::cut_site_with_taps(rig, Follower, 20)),
     scenario("tap-stalled-45s", LONG, |rig| taps::stall(rig, 45)),
     scenario("tap-stalled-and-restart", LONG, taps::stall_through_restart),
+    scenario("tap-stalled-and-short-cuts", Setup { nodes: 3, ..ISOLATED }, partitions::short_cuts_in_a_stall),
     scenario("tap-stalled-28s", LONG, |rig| taps::stall(rig, 28)),
     scenario("tap-stalled-28s-waited-for", Setup { max_lag: Duration::from_secs(30), ..LONG }, |rig| {
         taps::stall(rig, 28)

@@ -43,6 +43,25 @@ pub fn cut_now(rig: &Rig, role: Role, cut: Cut) -> anyhow::Result<String> {
     Ok(node[0].clone())
 }
 
+/// While held-up records come due, a node hears nothing for a second at a time, and so no answer to its stores.
+pub fn short_cuts_in_a_stall(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let node = [pick(rig, Role::Follower)?];
+    let others = others(rig, &node);
+    let from_us = rig.fault("pause a tap for 21 s")?;
+    let pause = rig.pause(TAP)?;
+    for second in [8, 13, 18] {
+        rig.at(FAULT_AT + second);
+        rig.fault(&format!("cut the way to {} for 1 s", node[0]))?;
+        rig.network.cut(&[(&others, &node)])?;
+        rig.at(FAULT_AT + second + 1);
+        rig.network.heal()?;
+    }
+    rig.at(FAULT_AT + 21);
+    pause.end()?;
+    rig.note_silent(from_us)
+}
+
 /// The first site has a voter and a member, which still hear each other.
 pub fn cut_site(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
