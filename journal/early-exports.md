@@ -92,9 +92,10 @@ only connections that were busy in a shard's last second have to outlast the wai
 | A stall of 45 s | 0 | 28.6 s |
 
 A stall of 8 s still marks nothing there, one of 12 s marks 161 records in place of 118, and one of 20 s 418 in place of 380. The simulator's excuse for this case is deleted.
-A split vote takes 3.9 s, which fits the 5 s. It would not quite fit a busy connection's 4 s.
+A split vote takes 3.9 s, which fits the 5 s. It would not quite fit a busy connection's 4 s, so [those now get their extra second only where it helps](bugs/failover-as-busy-connections-come-due.md).
 
 **A long `max-lag` gives way for what a site's nodes had not committed.** Three ways were weighed, and only the last was built.
+It lost packets, and [was taken out again](bugs/refused-within-max-lag.md).
 
 | Option | Why not |
 |---|---|

@@ -22,8 +22,8 @@ const CATCH_UP_US: u64 = 10 * SECOND;
 const OVERDUE_US: u64 = 5 * SECOND;
 /// A batch that is on its way for this long is not heard if the tap is cut off meanwhile.
 const TRANSIT_US: u64 = SECOND / 10;
-/// What a site's nodes had not committed waits for its taps for 24 s at most, and a second to go on without them.
-const PROMISED_WAIT_US: u64 = 25 * SECOND;
+/// The default `max-lag`, and a second to go on without the tap.
+const DEFAULT_WAIT_US: u64 = 25 * SECOND;
 
 pub struct Deadlines<'a> {
     world: &'a World<'a>,
@@ -116,14 +116,14 @@ impl<'a> Deadlines<'a> {
     }
 
     /// What a site's nodes had not committed is in no table, and has to wait for the site's taps. Only a short idle
-    /// timeout makes it late.
+    /// timeout or a long `max-lag` makes it late.
     fn was_lost_with_a_site(&self, passed_us: u64, allowed_us: u64, arrived_us: u64) -> bool {
         let cuts = self.world.scenario.faults.iter().filter(|fault| fault.kind == Kind::CutSite);
         cuts.map(|cut| self.world.capture_time_us(cut.at_us)).any(|cut_us| {
             let excuses = |wait_us: &Range<u64>| {
                 wait_us.contains(&cut_us)
-                    && allowed_us < DEADLINE_US
-                    && arrived_us < wait_us.end.min(cut_us + PROMISED_WAIT_US) + OVERDUE_US
+                    && (allowed_us < DEADLINE_US || wait_us.end > cut_us + DEFAULT_WAIT_US)
+                    && arrived_us < wait_us.end + OVERDUE_US
             };
             (cut_us - UNCOMMITTED_US..cut_us).contains(&passed_us) && self.waits_us.iter().any(excuses)
         })

@@ -9,7 +9,7 @@ use crosstap_timing::SECOND;
 use crate::Violation;
 use crate::agent::Agent;
 use crate::scenario::{Fault, Kind};
-use crate::silence::{RECONNECT_US, Silence};
+use crate::silence::RECONNECT_US;
 use crate::world::{QUANTUM_US, World};
 
 /// How much of what a tap has sent may not be committed yet, and so be needed from it again.
@@ -116,30 +116,10 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
     }));
     let too_long = silences.iter().filter(|silence| silence.too_long_us.is_some());
     gaps.extend(too_long.map(|silence| around(silence.tap, silence.span_us.clone(), silence.too_long_us)));
-    gaps.extend(silences.iter().filter_map(|silence| gap_of_lost_state(world, silence)));
     gaps.extend(world.agents.iter().flat_map(|agent| {
         gaps_of_overflow(agent).map(|span_us| Gap { tap: agent.tap, span_us, give_up_from_us: None })
     }));
     gaps
-}
-
-/// With a `max-lag` over 24 s, what a tap sent before its silence is waited for no longer than that by a shard whose
-/// node has failed with it.
-fn gap_of_lost_state(world: &World, Silence { tap, span_us, .. }: &Silence) -> Option<Gap> {
-    use Kind::*;
-    const WAITED_US: u64 = 22 * SECOND;
-    let fails_node = |fault: &Fault| {
-        let is_kind =
-            matches!(fault.kind, CutSite | Kill | Pause | Isolate | OneWay | CutFromTaps | CutFromOneTap);
-        is_kind && (span_us.start.saturating_sub(UNCOMMITTED_US)..span_us.end).contains(&fault.at_us)
-    };
-    let is_long = world.max_lags_us().iter().any(|&(_, max_lag_us)| max_lag_us > 24 * SECOND);
-    let (began_us, lag_us) = (world.capture_time_us(span_us.start), *world.tap_lag_us.iter().max()?);
-    (is_long && span_us.end - span_us.start >= WAITED_US && world.begun.iter().any(fails_node)).then(|| Gap {
-        tap: *tap,
-        span_us: began_us - lag_us - UNCOMMITTED_US..began_us,
-        give_up_from_us: None,
-    })
 }
 
 fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {

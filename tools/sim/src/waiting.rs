@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::{DEFAULT_MAX_LAG_US, MILLISECOND, SECOND};
+use crosstap_timing::{DEFAULT_MAX_LAG_US, ELECTION_MAX_US, MILLISECOND, SECOND};
 
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::workload::Workload;
@@ -109,17 +109,31 @@ fn a_site_that_is_cut_off_for_20_s_costs_no_packet_and_no_deadline() {
     }
 }
 
-#[test]
-fn a_long_site_cut_keeps_the_deadline_with_a_long_max_lag() {
-    // The site's nodes have a batch from every tap, and have not committed it.
-    let cut = Fault { at_us: 32_050 * MILLISECOND, ..fault(&(Kind::CutSite, None, 0, 45)) };
-    let Outcome { late_records, given_up, refused, site, .. } = play_faults(60 * SECOND, vec![cut]);
-    assert_eq!((late_records, given_up, refused), (0, [].into(), [site].into()));
+/// The site's nodes have a batch from every tap, and have not committed it.
+fn cut_after_a_batch(seconds: u64) -> Fault {
+    Fault { at_us: 32_050 * MILLISECOND, ..fault(&(Kind::CutSite, None, 0, seconds)) }
 }
 
-/// The price of the test above. Packets that only the silent tap still holds cannot be both waited for and on time.
 #[test]
-#[should_panic(expected = "packets were refused within max-lag")]
+fn a_long_site_cut_costs_no_packet_within_a_long_max_lag() {
+    let Outcome { figures, given_up, refused, .. } = play_faults(60 * SECOND, vec![cut_after_a_batch(45)]);
+    assert_eq!((figures.is_whole, given_up, refused), (true, [].into(), [].into()));
+}
+
+/// The price of the test above. Packets that only the silent taps still hold cannot be both waited for and on time.
+#[test]
+#[should_panic(expected = "records waited for the site")]
+fn a_long_site_cut_keeps_the_deadline_with_a_long_max_lag() {
+    let Outcome { late_records, .. } = play_faults(60 * SECOND, vec![cut_after_a_batch(45)]);
+    assert_eq!(late_records, 0, "records waited for the site");
+}
+
+#[test]
+fn a_long_site_cut_keeps_the_deadline_with_the_default_max_lag() {
+    assert_eq!(play_faults(DEFAULT_MAX_LAG_US, vec![cut_after_a_batch(45)]).late_records, 0);
+}
+
+#[test]
 fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag() {
     let faults = [(Kind::TapStall, None, 0, 45), (Kind::Kill, None, 0, 60)];
     let faults = faults.iter().map(|each| Fault { at_us: 32_050 * MILLISECOND, ..fault(each) });
@@ -127,12 +141,11 @@ fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag
     assert!(refused.is_empty(), "packets were refused within max-lag");
 }
 
-/// The same choice, made the other way: within the default `max-lag` no packet is refused.
+/// The same price: within `max-lag` no packet is refused.
 #[test]
 #[should_panic(expected = "records missed the shorter deadline")]
 fn a_site_cut_keeps_the_deadline_of_a_short_idle_timeout() {
-    let cut = Fault { at_us: 32_050 * MILLISECOND, ..fault(&(Kind::CutSite, None, 0, 20)) };
-    let mut scenario = scenario(DEFAULT_MAX_LAG_US, vec![cut]);
+    let mut scenario = scenario(DEFAULT_MAX_LAG_US, vec![cut_after_a_batch(20)]);
     scenario.rules.idle_timeout_us = 4 * SECOND;
     let Outcome { late_records, refused, .. } = play_scenario(&scenario);
     assert!(refused.is_empty());
@@ -140,7 +153,6 @@ fn a_site_cut_keeps_the_deadline_of_a_short_idle_timeout() {
 }
 
 #[test]
-#[should_panic(expected = "the failover made records late")]
 fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
     let scenario = scenario(60 * SECOND, vec![fault(&(Kind::TapStall, None, 31, 45))]);
     let workload = Workload::new(&scenario);
@@ -154,7 +166,22 @@ fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
 }
 
 #[test]
-#[should_panic(expected = "the lost stores made records late")]
+fn a_split_vote_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connections() {
+    // A tap that stalls at the end of a batch is given up on latest.
+    let stall = Fault { at_us: 31_900 * MILLISECOND, ..fault(&(Kind::TapStall, None, 0, 45)) };
+    let scenario = scenario(DEFAULT_MAX_LAG_US, vec![stall]);
+    let workload = Workload::new(&scenario);
+    for at_ms in (55_400..56_600).step_by(200) {
+        let mut world = World::new(&scenario, &workload, false);
+        world.run_until(at_ms * MILLISECOND).unwrap();
+        world.begin(Fault { at_us: world.now_us, ..fault(&(Kind::Kill, None, 0, 60)) });
+        world.raft.election_us = Some(world.now_us + 3 * ELECTION_MAX_US);
+        world.run().unwrap();
+        assert_eq!(world.raft.cluster.totals.late_records, 0, "at {at_ms} ms");
+    }
+}
+
+#[test]
 fn a_node_may_lose_all_answers_to_its_stores_while_a_tap_falls_behind() {
     let late_records = |at_ms| {
         let cut =

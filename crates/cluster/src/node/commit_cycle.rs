@@ -22,7 +22,6 @@ impl Node {
         let cx = &mut self.cx;
         match outcome {
             Outcome::Loaded { shard, ack_states, wait, least_lag_us } => {
-                self.lags.loaded_at = cx.now;
                 self.lags.inherit_least_lag(least_lag_us);
                 self.shards.handle_loaded(cx, shard, worker, ack_states);
                 self.unannounced.push(shard);

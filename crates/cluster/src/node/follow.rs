@@ -103,8 +103,8 @@ impl Node {
         self.credits.share_among(running, &self.tuning);
         self.lags.sync(&self.cx.cluster, self.cx.now);
         let mut taps = self.cx.cluster.taps.clone();
-        for &(id, given_up_us) in &self.own_give_ups {
-            Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = given_up_us;
+        for &id in &self.returned_taps {
+            Arc::make_mut(&mut taps)[usize::from(id)].given_up_us = 0;
         }
         for worker in 0..self.tuning.workers {
             let job = Job::Taps { taps: taps.clone(), labels: self.labels.clone() };

@@ -78,8 +78,8 @@ pub struct Node {
     credits: Credits,
     /// Shards that are loaded, but of which the taps have not been sent an ack yet.
     unannounced: Vec<ShardId>,
-    /// What the workers are told in place of some taps' `given_up_us`.
-    own_give_ups: Vec<(TapId, u64)>,
+    /// The workers are not told that these were given up on.
+    returned_taps: Vec<TapId>,
     commit: Option<InFlight>,
     failures: Failures,
     slow_disks: SlowDisks,
@@ -123,7 +123,7 @@ impl Node {
             progress: Vec::new(),
             credits: Credits::default(),
             unannounced: Vec::new(),
-            own_give_ups: Vec::new(),
+            returned_taps: Vec::new(),
             commit: None,
             failures: Failures::default(),
             slow_disks: SlowDisks::new(),

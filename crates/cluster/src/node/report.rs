@@ -6,7 +6,7 @@ use crosstap_protocol::messages::{Load, Report, ToTap};
 impl Node {
     pub(super) fn report(&mut self) {
         let awaits_sink = self.is_outbox_full();
-        let (now, analysed_us, cx) = (self.cx.now, self.analysed_us(), &mut self.cx);
+        let (now, cx) = (self.cx.now, &mut self.cx);
         let mut load = Load { budget_bytes: self.tuning.memory_bytes, ..Load::default() };
         self.progress.iter().for_each(|progress| load.add(&progress.load));
         let clock = self.clocks.own(now);
@@ -42,15 +42,15 @@ impl Node {
             load,
             clock,
         };
-        let own_give_ups = self.lags.own_give_ups(&cx.cluster, analysed_us, now);
+        let returned_taps = self.lags.returned_taps(&cx.cluster, now);
         self.arrivals.note(cx.me, now);
         self.controller.handle_report(cx.me, report.clone(), now);
         cx.emit(Output::Report(report));
         if let Some(clocks) = self.clocks.for_taps(&cx.cluster, now) {
             self.sessions.send_to_all(cx, &ToTap::Clocks(clocks));
         }
-        if own_give_ups != self.own_give_ups {
-            self.own_give_ups = own_give_ups;
+        if returned_taps != self.returned_taps {
+            self.returned_taps = returned_taps;
             self.share_taps();
         }
     }

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
 use crosstap_timing::{
-    BUSY_DUE_AFTER_US, CATCH_UP_US, DEFAULT_IDLE_TIMEOUT_US, DUE_AFTER_US, EARLY_EXPORT_INTERVAL_US,
-    LONG_WAIT_US, SteadyTime,
+    BUSY_DUE_AFTER_US, CATCH_UP_US, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDLE_TIMEOUT_US, DUE_AFTER_US,
+    EARLY_EXPORT_INTERVAL_US, LONG_WAIT_US, SteadyTime,
 };
 
 use super::{Node, Output};
@@ -107,11 +107,18 @@ impl Node {
         let wall_us = self.clocks.time_us(self.cx.now).unwrap_or(u64::MAX);
         let delay_us =
             |seen_us| self.lags.delay_us(seen_us, self.cx.now).min(wall_us.saturating_sub(seen_us));
+        let idle_us = |seen_us| schedule.deadline_us(seen_us) - seen_us;
         // For how long a record could have been closed if the taps had gone on as they ran.
-        let held_us = |seen_us| delay_us(seen_us).saturating_sub(schedule.deadline_us(seen_us) - seen_us);
+        let held_us = |seen_us| delay_us(seen_us).saturating_sub(idle_us(seen_us));
+        // Busy connections' extra time is taken from a failover's, and is of use only if the wait ends within it.
+        let busy_after_us = |seen_us| {
+            let ends_first =
+                self.lags.max_lag_us + DEFAULT_COMMIT_INTERVAL_US <= idle_us(seen_us) + BUSY_DUE_AFTER_US;
+            if ends_first { BUSY_DUE_AFTER_US } else { DUE_AFTER_US }
+        };
         [
             first_not(present_us, |seen_us| held_us(seen_us) >= DUE_AFTER_US),
-            first_not(present_us, |seen_us| held_us(seen_us) >= BUSY_DUE_AFTER_US),
+            first_not(present_us, |seen_us| held_us(seen_us) >= busy_after_us(seen_us)),
             // Unlike a record's, this deadline does not move with the idle timeout.
             first_not(present_us, |seen_us| delay_us(seen_us) >= DEFAULT_IDLE_TIMEOUT_US + DUE_AFTER_US),
         ]

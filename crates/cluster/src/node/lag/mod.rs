@@ -18,10 +18,7 @@ use crate::median;
 use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_slice::Grid;
-use crosstap_timing::{
-    DEFAULT_IDLE_TIMEOUT_US, DEFAULT_MAX_LAG_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, PROMPT_CLOSE_US,
-    RECONNECT_US, RUN_ON_US, SILENT_US, SteadyTime,
-};
+use crosstap_timing::{HEARTBEAT_US, PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US, SILENT_US, SteadyTime};
 use transit::Transit;
 
 /// A review adds at most one pass, so these cover over an hour.
@@ -53,8 +50,6 @@ pub(super) struct LagTracker {
     least_lag_us: Option<u64>,
     /// When this node last knew that no tap had ever been heard. No deadline began before that.
     unfed_at: Option<SteadyTime>,
-    /// When this node last loaded a shard.
-    pub loaded_at: SteadyTime,
 }
 
 /// A capture time, and when this node learnt of it.
@@ -167,7 +162,6 @@ impl LagTracker {
             level: None,
             least_lag_us: None,
             unfed_at: None,
-            loaded_at: SteadyTime::ZERO,
         }
     }
 
@@ -355,36 +349,14 @@ impl LagTracker {
         self.passes.partition_point(|pass| pass.observation.capture_us <= capture_us)
     }
 
-    /// The taps for which this node's shards go by another `given_up_us` than the cluster state's, with that time.
-    /// Its slowest shard is at `analysed_us`.
-    pub fn own_give_ups(
-        &self,
-        cluster: &ClusterState,
-        analysed_us: u64,
-        now: SteadyTime,
-    ) -> Vec<(TapId, u64)> {
-        let (present_us, passed_us) = (self.present_us(now).unwrap_or(0), self.passed_us().unwrap_or(0));
-        let own_us = |id: usize| {
-            let (lag, tap) = (&self.taps[id], &cluster.taps[id]);
-            // A shard that is behind must not skip the slices that a tap which is back has kept for it.
-            if tap.given_up_us > 0
-                && !tap.retired
-                && lag.is_back(present_us, now, self.step_us, self.max_lag_us)
-            {
-                return Some(0);
-            }
-            // The deadlines of what all taps have passed are running. A shard that lacks some of it, because its last
-            // owner had not committed that, waits for it no longer than it would by default. A backlog that is late
-            // already has nothing to gain.
-            let is_overdue = self.max_lag_us > DEFAULT_MAX_LAG_US
-                && self.loaded_at > lag.heard_at
-                && self.delay_us(analysed_us, now) < DEFAULT_IDLE_TIMEOUT_US + EXPORT_ALLOWANCE_US
-                && self.is_settled(now)
-                && self.silence_us(id, now) > DEFAULT_MAX_LAG_US - RUN_ON_US
-                && lag.behind_us(present_us, now, self.step_us) > DEFAULT_MAX_LAG_US;
-            (is_overdue && lag.reach_us(tap).is_some() && passed_us > tap.given_up_us).then_some(passed_us)
+    /// The taps that were given up on and are back. A shard that is behind must not skip the slices that they have
+    /// kept for it.
+    pub fn returned_taps(&self, cluster: &ClusterState, now: SteadyTime) -> Vec<TapId> {
+        let present_us = self.present_us(now).unwrap_or(0);
+        let has_returned = |(_, (lag, tap)): &(TapId, (&TapLag, &Tap))| {
+            tap.given_up_us > 0 && !tap.retired && lag.is_back(present_us, now, self.step_us, self.max_lag_us)
         };
-        (0..self.taps.len()).filter_map(|id| Some((id as TapId, own_us(id)?))).collect()
+        (0..).zip(self.taps.iter().zip(cluster.taps.iter())).filter(has_returned).map(|(id, _)| id).collect()
     }
 
     /// Names the taps that are silent or too far behind. `in_touch` says that this node has a leader and an epoch.

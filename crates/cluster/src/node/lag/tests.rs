@@ -70,9 +70,9 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
     let mut node = Listener::new();
     assert_eq!(node.give_up_us(5, Some(31)), node.present_us());
     node.give_up();
-    assert!(node.lags.own_give_ups(&node.cluster, 0, node.now).is_empty());
+    assert!(node.lags.returned_taps(&node.cluster, node.now).is_empty());
     assert_eq!(node.listen(1, Some(29)), None);
-    assert_eq!(node.lags.own_give_ups(&node.cluster, 0, node.now), [(2, 0)]);
+    assert_eq!(node.lags.returned_taps(&node.cluster, node.now), [2]);
 }
 
 #[test]

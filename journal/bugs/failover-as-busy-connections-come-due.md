@@ -1,0 +1,24 @@
+# A slow failover made a long wait's busy connections late
+
+**Found by** an independent review of the promises against those of 0209a84.
+
+**How it showed.** With a `max-lag` of 60 s, the leader died 26 s into a tap's stall, and the failover took the 3.9 s that the deadline allows it. Records were up to 1.2 s late.
+
+**Cause.** A connection that was busy when a wait began came due at 26 s, a second after the others, so that the default `max-lag` would end the wait before it is cut in two.
+That second was taken from the failover's time, also where `max-lag` is too long to gain from it.
+
+**Fix.** They get that second only if `max-lag` is at most `idle-timeout` plus 6 s. Otherwise they come due with the rest.
+
+**Cost.** With such a `max-lag`, busy connections are cut by a wait of 25 s, where it took 26 s.
+
+| In the simulator, with the leader killed every 50 ms | Election | Runs | With a late record | Worst delay |
+|---|--:|--:|--:|--:|
+| `max-lag` 60 s | 3.65 s | 40 | 0 | 29.9 s |
+| the default, and the stall that is given up on latest | 2.4 s, a split vote | 36 | 0 | 29.7 s |
+
+**What is left.** With the default `max-lag`, an election of 3.65 s is still up to 0.7 s too long. That takes a tap that stalls in the second half of a batch, the leader's death within
+a second of the give-up, and two split votes in a row: the budget adds `failure-timeout` to an election, but a new leader has counted the silence already.
+What is not committed by 25.5 s can always be late then, so the only cure is to cut all busy connections just before most give-ups. That would add a burst of records to one
+fault, to spare three that coincide, and was not done.
+
+**Tests.** `a_failover_may_take_all_its_time_just_as_busy_connections_come_due` and `a_split_vote_may_come_just_as_a_wait_ends_…` in `tools/sim/src/waiting.rs`.
