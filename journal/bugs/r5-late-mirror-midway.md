@@ -1,7 +1,5 @@
 # R5: a late mirror was missed in a connection that is picked up midway
 
-**Mostly fixed.** One case is open.
-
 ## How it showed
 Generated traffic behind a mirror with copies up to 49 ms late had an error of 55,217 in `packets`, against 14 without the mirror. At 0209a84 it was 318,725.
 Whole directions were doubled, in whole records.
@@ -16,8 +14,9 @@ Without a handshake, a late mirror is found by the copy of the direction's first
 | An older segment or a keep-alive had moved the stream's start. | In a connection's first 50 ms, any repeat with old headers will do. |
 | The first ACKs had SACK blocks, and the fast path took their copies. | Those go the general way, where an old timestamp or IP ID shows them, or a D-SACK that comes twice. |
 | Nothing told the copy from a retransmission that was asked for, or it was dropped. | Once 32 segments and three quarters of the bytes have come twice, with no newer headers, the mirror is believed. The record has `overflow`. |
+| A direction of bare ACKs has no bytes to show twice. | An ACK behind the highest raises a suspicion, and the packet before it is remembered for 50 ms. If that very packet comes again, the mirror is believed. The record has `overflow`. |
 
-The error is now 1,710, and 1,843 on a seed to which nothing was tuned. One to three records in 16,000 are partial.
+The error is now about 1,700, and four records in 16,000 are partial. One of those is due to the last rule, and was whole and wrong before it.
 
 ## Wrong guesses
 - The cure was thought to need a memory of several packets. It needs no new state.
@@ -30,8 +29,10 @@ The error is now 1,710, and 1,843 on a seed to which nothing was tuned. One to t
 One more comparison in the fast path, not timed. An ACK that is reordered among a `midstream` direction's first can pass for a copy, and with it the duplicate ACKs of the next 50 ms.
 So can duplicate ACKs there from a sender whose timestamps tick every 4 or 10 ms. In the gate's cases without mirrors, one count of packets went wrong.
 
-## Still open
-A direction of bare ACKs has no bytes to show twice. If its first copy is dropped, or has SACK blocks and no timestamp, its packets count twice. Its loss counts are not affected.
+A suspicion is stored as a mirror's list with a multiplicity of zero, so the format is unchanged. A `midstream` direction at one tap leaves the fast path at its first overtaken ACK, and takes about 250 bytes more.
+
+## What is left
+If each copy of an ACK comes before the next ACK, and there are no IP IDs, it looks just like a duplicate ACK. Taking counted copies back instead of marking the record was turned down for the same reason: their number is not known.
 
 ## Tests
-`bursts::a_late_mirror_…` and `bursts::an_overtaken_segment_…` in `crates/tcp`. `…_among_acknowledgements_though_its_first_copy_was_dropped` is expected to fail.
+`bursts::a_late_mirror_…` and `bursts::an_overtaken_segment_…` in `crates/tcp`.

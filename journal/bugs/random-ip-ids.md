@@ -1,17 +1,18 @@
 # Retransmissions with random IP IDs passed for copies
 
-**How it showed.** Of 100 segments that a sender without timestamps resent after a timeout, up to 6 were dropped as copies, in a whole record.
-0209a84 counted all.
+**How it showed.** An independent review found it. Of 100 segments that a sender without timestamps resent after a timeout, up to 6 were dropped as copies, in a whole record.
+With new data between the repeats, 21 of 100 connections missed one or two. 0209a84 counted all.
 
-**Cause.** A repeat whose IP ID is up to 2,048 behind the latest packet's passes for a segment that a handover forwarded. A random ID is so in 3% of cases.
+**Cause.** A repeat whose IP ID is up to 2,048 behind the latest packet's passed for a segment that a handover forwarded. A random ID is so in 3% of cases.
 
-**Fix.** The IDs are not asked while a flight is being resent: after a counted repeat, while no new data is being timed, for a segment that is not acknowledged.
-A handover in just that state is counted as 0209a84 counted it.
+**Fix.** An ID that is behind is evidence only if the direction has four packets, and its last three steps between IDs were each within 2,048. A counter passes that, even one that
+connections share. Random IDs pass once in 4,000, so about 1 in 140,000 such retransmissions is still missed. The rules that look for a late mirror's first copy ask the same.
+
+**Failed attempt.** Release 0.3.0 did not ask the IDs while a flight was being resent. That missed repeats among new data, and gave a handover after a retransmission 6 false ones. It is gone.
 
 **What was turned down.** Leaving out senders whose IDs skip would also leave out those with one counter for several connections.
 
-**Still open.** An independent review ran 1,500 written connections. Resent flights are exact, 200 of 200 with random IDs and 600 of 600 with counting ones. With new data
-between the repeats, 21 of 100 connections with random IDs still miss one or two, where 0209a84 was exact. `a_retransmission_after_new_data_is_no_copy_…` is expected to fail.
-A handover after an earlier retransmission and a partial ACK has 6 false retransmissions, as at 0209a84; before this fix it had none.
+**Cost.** A few operations for each packet, not timed. Two bits, which share a byte with the MSS. They are stored in a lane in which 0.3.0 wrote zero, and which it does not read.
 
-**Test.** `a_retransmission_whose_random_ip_id_is_a_little_behind_is_no_copy`.
+**Tests.** In `bursts.rs`: `a_retransmission_whose_random_ip_id_…`, `a_retransmission_after_new_data_…`, `no_retransmission_among_new_data_…` and `a_handover_is_known_…`.
+`released.rs` reads a state that 0.3.0 wrote.

@@ -15,7 +15,8 @@ for again until it shows one, so a tap without a mirror, or a mirror that has st
 
 - A mirror that dropped its copies for 50 ms was not waited for again, and so could never show one that trails by 64 packets. The rest of the record counted twice, unmarked.
   Now one forgotten packet at a time is kept as a scout. If its copy comes, the mirror is followed again, and the record has `overflow`. With neither IP IDs nor
-  timestamps, a scout is kept for only 1 ms, as a retransmission looks the same.
+  timestamps a retransmission looks the same, and 0.3.0 kept such a scout for only 1 ms. It is now kept as long as the others, and believed if the sender had no cause to repeat it:
+  it is an ACK that has been passed, or data that is not the last and that no ACK asks for. For data, that needs ACKs on a clock that agrees.
 - The long list was searched from end to end for each packet that brought no new bytes. So one connection of 200,000 such packets a second, each sent twice, took 4 to 10 s of
   processor for each second, which is [S1](s1-flood-on-one-key.md) again. A list of over 256 packets now has an index, and that second takes 0.4 s.
 

@@ -9,6 +9,7 @@ mod period;
 pub mod record;
 mod seen_flags;
 mod start;
+mod traits;
 
 use crosstap_packet::{Flags, FlowKey, Segment, TapId};
 use crosstap_record::{Ending, Record};
@@ -17,6 +18,7 @@ pub use self::ageing::{Ageing, OLDEST_US};
 pub use self::full_state::{FullState, PairMut};
 pub use self::half_connection::{HalfConnection, is_ordinary, is_refusal};
 pub use self::seen_flags::SeenFlags;
+pub use self::traits::Traits;
 use crate::fit::Resemblance;
 use crate::middlebox::Intercepted;
 use crate::stored::flat::FlatState;

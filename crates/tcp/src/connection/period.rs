@@ -40,7 +40,7 @@ impl Connection {
     pub fn largest_segment_bytes(&self, sender: Side) -> u16 {
         let Ok(full) = self.full() else { return USUAL_SEGMENT_BYTES };
         let (sender, peer) = full.pair(sender);
-        match (peer.mss.bytes(), sender.mss.bytes()) {
+        match (peer.traits.mss().bytes(), sender.traits.mss().bytes()) {
             (offered @ 1.., _) | (_, offered @ 1..) => offered,
             _ if (sender.seen | peer.seen).intersects(SeenFlags::ANY_SYN) => JUMBO_SEGMENT_BYTES,
             _ => USUAL_SEGMENT_BYTES,

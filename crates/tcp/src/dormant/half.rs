@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Side, TapId};
 
-use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::vantages::Vantages;
 use crate::seq::{MAX_WINDOW, SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{Mss, Stream};
@@ -129,7 +129,7 @@ impl FullState {
 
 impl HalfConnection {
     fn put_dormant(&self, now_us: ShortTime, own: Standing, peer: Standing, out: &mut Vec<u8>) {
-        ((now_us - self.last_us) >> SILENCE_BITS, (self.tap, self.mss.0)).put(out);
+        ((now_us - self.last_us) >> SILENCE_BITS, (self.tap, self.traits.mss().0)).put(out);
         if self.has(SeenFlags::ACK) {
             (self.first_ack.offset_from(peer.start), self.ack.offset_from(peer.next)).put(out);
         }
@@ -154,8 +154,8 @@ impl HalfConnection {
     ) -> Option<()> {
         let (own_silence, (tap, mss)): (u32, (TapId, _)) = Stored::get(input)?;
         let silence_us = silence_us.saturating_add(u64::from(own_silence) << SILENCE_BITS);
-        (self.last_us, self.tap, self.mss) =
-            (now_us - silence_us.min(LONGEST_SILENCE_US) as u32, tap, Mss(mss));
+        (self.last_us, self.tap, self.traits) =
+            (now_us - silence_us.min(LONGEST_SILENCE_US) as u32, tap, Traits::of(Mss(mss)));
         if self.has(SeenFlags::ACK) {
             let (first_ack, ack) = Stored::get(input)?;
             (self.first_ack, self.ack) = (peer.start.offset_by(first_ack), peer.next.offset_by(ack));

@@ -7,7 +7,7 @@ use std::hint::select_unpredictable as select;
 
 use super::flat::{FlatReader, FlatState, Group, join, split};
 use super::{unzigzag, zigzag};
-use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::same_tap::Fingerprint;
 use crate::dedup::vantages::Vantages;
 use crate::dormant::Resumed;
@@ -121,12 +121,21 @@ impl HalfConnection {
         let (silence, ack) =
             (zigzag(now_us.offset_from(self.last_us)), zigzag(self.ack.offset_from(peer_next)));
         let first_ack = zigzag(self.first_ack.offset_from(peer_start));
-        let (tap, ttl, mss) = (self.tap.into(), self.ttl.into(), u32::from(self.mss.0));
+        let (tap, ttl, mss) = (self.tap.into(), self.ttl.into(), u32::from(self.traits.mss().0));
         let mss = mss << 1 | u32::from(self.vantages.is_some());
         [
             [sightings, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()],
             [counts, repeated, refilled, unexplained, rare_counts, awaits, awaited, age],
-            [self.stream.start.0, 0, sightings_high, bytes_high, tap, ttl, mss, first_ack],
+            [
+                self.stream.start.0,
+                self.traits.habits_lane(),
+                sightings_high,
+                bytes_high,
+                tap,
+                ttl,
+                mss,
+                first_ack,
+            ],
         ]
     }
 
@@ -139,7 +148,7 @@ impl HalfConnection {
     ) -> Option<HalfConnection> {
         let [sightings, bytes, ts_val, ip_id, hash, silence, ack, seen] = packets;
         let [.., awaits, awaited, age] = loss;
-        let [_, _, sightings_high, bytes_high, tap, ttl, mss, first_ack] = fixed;
+        let [_, habits, sightings_high, bytes_high, tap, ttl, mss, first_ack] = fixed;
         let (now_us, peer_start, peer_next) = bases(sightings, now_us, peer);
         let (seen, last_us) = (SeenFlags::from_bits(seen)?, now_us - unzigzag(silence).cast_unsigned());
         let ts_val = Timestamp(ts_val.wrapping_add(ticks(seen, last_us)));
@@ -157,7 +166,7 @@ impl HalfConnection {
             fingerprint: Fingerprint::from_lanes([ip_id, hash]),
             tap: tap.try_into().ok()?,
             ttl: ttl.try_into().ok()?,
-            mss: Mss((mss >> 1).try_into().ok()?),
+            traits: Traits::from_lanes(Mss((mss >> 1).try_into().ok()?), habits),
             vantages: None,
         };
         if mss & 1 != 0 {

@@ -1,7 +1,7 @@
 //! Reads a connection's full state as versions 1 and 2 stored it: its fields in order.
 
 use super::{Reader, Stored, get_array};
-use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::vantages::Vantages;
 use crate::dormant::Resumed;
 use crate::rtt::{Rtt, RttSample};
@@ -50,7 +50,7 @@ impl HalfConnection {
             fingerprint,
             tap,
             ttl,
-            mss: Mss(mss),
+            traits: Traits::of(Mss(mss)),
             sample: RttSample::get_near(now_us - silence_us as u32, input)?,
             vantages: None,
         };

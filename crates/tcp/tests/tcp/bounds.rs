@@ -181,6 +181,44 @@ fn a_mirror_that_is_back_after_a_run_of_dropped_copies_is_followed_or_marks_the_
 }
 
 #[test]
+fn so_is_one_whose_packets_have_neither_ip_ids_nor_timestamps() {
+    for (gap_ms, tap) in [0.1, 3.0].into_iter().flat_map(|gap_ms| [(gap_ms, A), (gap_ms, B)]) {
+        let at_ms = |at| 100.0 + gap_ms * f64::from(at);
+        let sent =
+            after_handshake((0..4_000).flat_map(|at| [data(at_ms(at), at), ack(at_ms(at) + 20.0, at + 1)]));
+        let is_copied = |own: &&Sighting| own.tap == tap && !(at_ms(500)..at_ms(1_500)).contains(&own.ms());
+        let copies = sent.iter().filter(is_copied).map(|sighting| sighting.later(10.0));
+        let record = record(&Vec::from_iter(sent.iter().copied().chain(copies)));
+        let surplus = record.c2s.packets + record.s2c.packets - 8_003;
+        assert!(is_overflowed(&record) && surplus < 1_000, "{gap_ms} {tap}: {record:?}");
+    }
+}
+
+#[test]
+fn a_retransmission_with_a_cause_does_not_bring_back_a_mirror_that_has_stopped() {
+    let mut sent = after_handshake((0..5).map(|at| data(50.0 + f64::from(at), at)));
+    sent.extend(sent.clone());
+    sent.push(ack(65.0, 5));
+    for round in 1..30 {
+        let (ms, first) = (200.0 * f64::from(round), 5 * round);
+        sent.extend((0..4).map(|at| data(ms + 2.0 * f64::from(at), first + at)));
+        // After a SACK, after a partial ACK, and as a probe.
+        sent.extend(match round % 3 {
+            0 => [
+                ack(ms + 12.0, first).sacking(1_100 + 100 * first, 1_200 + 100 * first, Marks::SACK),
+                data(ms + 42.0, first),
+            ],
+            1 => [ack(ms + 12.0, first + 1), data(ms + 42.0, first + 1)],
+            _ => [ack(ms + 12.0, first + 2), data(ms + 46.0, first + 3)],
+        });
+        sent.extend([ack(ms + 60.0, first + 4), data(ms + 100.0, first + 4), data(ms + 140.0, first + 4)]);
+        sent.push(ack(ms + 150.0, first + 5));
+    }
+    let record = record(&sent);
+    assert_eq!((record.c2s.retransmissions, is_overflowed(&record)), (Some(58), false));
+}
+
+#[test]
 fn a_tap_that_joins_in_front_leaves_the_round_trips_as_they_were() {
     // The client sends 10 KB twice a second, and each of its packets echoes the server's latest.
     let mut sent = handshake();

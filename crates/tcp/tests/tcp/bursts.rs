@@ -2,6 +2,7 @@
 
 use crosstap_packet::Marks;
 use crosstap_record::{Direction, PartialReason, Record};
+use rand::prelude::*;
 
 use crate::script::*;
 
@@ -351,7 +352,6 @@ fn a_retransmission_whose_random_ip_id_is_a_little_behind_is_no_copy() {
 
 /// See journal/bugs/random-ip-ids.md.
 #[test]
-#[should_panic(expected = "the retransmission passes for an old packet")]
 fn a_retransmission_after_new_data_is_no_copy_though_its_random_ip_id_is_a_little_behind() {
     let first = (0..10).map(|at| data(100.0 + f64::from(at), at).id(1 + at as u16 * 6_001));
     let later = [data(400.0, 0).id(30_000), data(401.0, 10).id(9_000), data(402.0, 1).id(8_000)];
@@ -370,11 +370,68 @@ fn an_overtaken_segment_from_before_the_first_one_is_no_copy() {
 
 /// See journal/bugs/r5-late-mirror-midway.md.
 #[test]
-#[should_panic(expected = "the copies count as packets")]
 fn a_late_mirror_is_found_among_acknowledgements_though_its_first_copy_was_dropped() {
     let sent = dressed((0..100).map(|at| ack(f64::from(at), 1 + at)).collect(), Headers::Timestamps);
     let mut sightings = mirrored_late(&sent);
     sightings.remove(1);
     let record = record(&sightings);
     assert!(record.s2c.packets == 100 || !record.partial_reasons.is_empty(), "the copies count as packets");
+}
+
+#[test]
+fn a_late_mirror_is_found_among_bursts_of_acknowledgements_and_an_overtaken_one_is_no_mirror() {
+    let acks = |burst: u32| (0..100).map(move |at| ack(f64::from(at / burst * 200 + at % burst), 1 + at));
+    for (headers, burst) in ALL_HEADERS.into_iter().flat_map(|headers| [(headers, 5), (headers, 100)]) {
+        let sent = dressed(acks(burst).collect(), headers);
+        let in_series: Vec<_> = sent.iter().flat_map(|own| [*own, own.routed(C, 0.5)]).collect();
+        for sightings in [&sent, &in_series] {
+            // The first 60 have no copies.
+            let (early, late) = sightings.split_at(sightings.len() * 3 / 5);
+            let mirrored = record(&[early, &mirrored_late(late)].concat());
+            // Without headers, the copy of a burst's last is just like a duplicate ACK.
+            let is_marked = mirrored.partial_reasons.contains(PartialReason::Overflow);
+            assert!(is_marked || (headers, burst) == (Headers::Bare, 5), "{headers:?} {burst}: {mirrored:?}");
+        }
+
+        // Every tenth is overtaken, and the one that passed it is followed by a duplicate.
+        let duplicates = acks(burst).skip(62).step_by(10).map(|own| own.later(0.7));
+        let mut sent = dressed(acks(burst).chain(duplicates).collect(), headers);
+        let is_held = |own: &&mut Sighting| own.segment.ack > 7_000 && own.segment.ack % 1_000 == 200;
+        sent.iter_mut().filter(is_held).for_each(|own| *own = own.later(1.5));
+        let record = record(&sent);
+        assert_eq!(
+            (record.s2c.packets, record.partial_reasons.is_empty()),
+            (104, true),
+            "{headers:?} {burst}"
+        );
+    }
+}
+
+#[test]
+fn no_retransmission_among_new_data_is_lost_to_a_random_ip_id() {
+    for seed in 0..200 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let first = (0..20).map(|at| data(100.0 + f64::from(at), at));
+        let later =
+            (0..20).flat_map(|at| [data(400.0 + f64::from(at), at), data(400.5 + f64::from(at), 20 + at)]);
+        let sent =
+            after_handshake(first.chain(later)).into_iter().map(|own| own.id(rng.random_range(1..=u16::MAX)));
+        let sent = Vec::from_iter(sent);
+        let in_series = sent.iter().flat_map(|own| [*own, own.routed(C + own.tap, 0.1)]).collect();
+        for sightings in [&sent, &in_series] {
+            assert_eq!(record(sightings).c2s.retransmissions, Some(20), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_handover_is_known_by_ip_ids_that_connections_share_and_after_a_retransmission() {
+    for step in [1, 150] {
+        let sent = (0..10).map(|at| data(100.0 + f64::from(at), at)).chain([data(400.0, 0)]);
+        let later = (10..20).map(|at| data(410.0 + f64::from(at), at));
+        let mut sent = Vec::from_iter(sent.chain(later).zip(1..).map(|(own, at)| own.id(at * step)));
+        sent.extend([ack(405.0, 10), ack(431.0, 12)]);
+        sent.extend(sent[15..21].iter().map(|own| own.later(20.0)).collect::<Vec<_>>());
+        assert_eq!(counts(&record(&after_handshake(sent)).c2s), (23, 2_100, Some(1)), "{step}");
+    }
 }

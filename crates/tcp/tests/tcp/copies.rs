@@ -316,3 +316,19 @@ fn loss_between_taps_counts_although_the_downstream_one_shows_the_retransmission
         }
     }
 }
+
+#[test]
+fn the_late_copy_of_a_retried_syn_is_one_though_the_connection_has_gone_on() {
+    let syns = [0.0, 1_000.0].map(|ms| client(ms, "S", 999, 0, 0));
+    // The server's tap has an early clock.
+    let answered = vec![server(985.0, "SA", 4_999, 1_000, 0), ack(1_016.0, 1), data(1_060.0, 0)];
+    let mut sent_on = vec![server(1_005.0, "SA", 4_999, 1_000, 0)];
+    sent_on.extend((0..8).map(|at| data(1_010.0 + f64::from(at), at)));
+    for (case, rest) in [answered, sent_on].into_iter().enumerate() {
+        for headers in [Headers::Ids, Headers::Timestamps] {
+            let sent = dressed([&syns[..], &rest].concat(), headers);
+            let mirrored = Vec::from_iter(sent.iter().flat_map(|own| [*own, own.later(30.0)]));
+            assert_eq!(counts(&record(&mirrored).c2s), counts(&record(&sent).c2s), "{case} {headers:?}");
+        }
+    }
+}

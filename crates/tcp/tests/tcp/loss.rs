@@ -433,10 +433,46 @@ fn a_dsack_of_all_that_was_retransmitted_reports_every_segment() {
 
 /// See `journal/bugs/w5-*.md`. The state keeps only the number and the bytes of the retransmissions.
 #[test]
-#[should_panic(expected = "counted Some(1) of 3")]
 fn a_dsack_of_some_retransmissions_of_mixed_sizes_is_counted_rightly_or_not_at_all() {
     let spurious = spurious_in_one_dsack(&[100, 37, 260, 80], 3);
     assert!(spurious.is_none_or(|count| count == 3), "counted {spurious:?} of 3");
+}
+
+#[test]
+fn a_dsack_of_many_full_segments_is_counted_rightly_or_not_at_all() {
+    let lens = [&[1_448; 60][..], &[300]].concat();
+    for reported in 1..=60 {
+        let spurious = spurious_in_one_dsack(&lens, reported);
+        assert!(
+            spurious == Some(reported as u32) || (spurious.is_none() && reported > 10),
+            "{spurious:?} of {reported}"
+        );
+    }
+}
+
+/// See `journal/bugs/w5-*.md`.
+#[test]
+#[should_panic(expected = "counted Some(1) of 3")]
+fn a_dsack_of_mixed_sizes_is_counted_rightly_or_not_at_all_among_over_100_retransmissions() {
+    let spurious = spurious_in_one_dsack(&[&[100, 37, 260][..], &[1_448; 98]].concat(), 3);
+    assert!(spurious.is_none_or(|count| count == 3), "counted {spurious:?} of 3");
+}
+
+#[test]
+fn a_dsack_among_mixed_sizes_is_counted_if_it_can_only_be_one_segment() {
+    for lens in [&[100, 37][..], &[1_448, 37, 1_448, 1_448]] {
+        assert_eq!(spurious_in_one_dsack(lens, 1), Some(1), "{lens:?}");
+    }
+    // Requests of many sizes are each sent twice, and reported at once.
+    let request = |at: u32| {
+        let (ms, seq, len) = (500.0 * f64::from(at), 1_000 + 5 * at * (at - 1), 10 * at);
+        let report = server(ms + 260.0, "A", 5_000, seq + len, 0).sacking(seq, seq + len, Marks::DSACK);
+        // The first three are lost.
+        let answer = if at > 3 { report } else { server(ms + 260.0, "A", 5_000, seq + len, 0) };
+        [client(ms, "A", seq, 5_000, len), client(ms + 250.0, "A", seq, 5_000, len), answer]
+    };
+    let c2s = record(&after_handshake((1..=10).flat_map(request))).c2s;
+    assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(7), Some(3)));
 }
 
 #[test]

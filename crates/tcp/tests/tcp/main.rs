@@ -10,6 +10,7 @@ mod loss;
 mod middleboxes;
 mod queues;
 mod random;
+mod released;
 mod resets;
 mod resuming;
 mod reuse;

@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 use super::{
     BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, MAX_IDS_APART, is_distinctive, lacks_id_and_timestamp,
 };
-use crate::connection::{HalfConnection, SeenFlags};
+use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{
     Ack, Context, LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, Stream, TICK_US,
@@ -13,6 +13,8 @@ use crate::sequence::{
 
 /// So many repeats show whether they are the rule.
 const TELLING_REPEATS: u32 = 32;
+/// So many packets show whether their IP IDs count.
+const TELLING_IDS: u64 = 4;
 
 /// One vantage's latest packet, and what else tells a copy from a retransmission.
 pub struct LatestPacket<'a> {
@@ -35,7 +37,7 @@ pub enum CopyPattern {
     Adjacent,
     /// It repeats an earlier one, so copies of the packets since are yet to come.
     Interleaved,
-    /// The same, and earlier copies seem to have been counted as retransmissions.
+    /// The same, and earlier copies seem to have been counted as packets or retransmissions.
     Overlooked,
 }
 
@@ -113,16 +115,40 @@ impl LatestPacket<'_> {
         }
         // Some stacks retransmit with the old ID, but not so soon.
         let segments_behind = (self.stream.next - segment.end()) / segment.len;
-        // Within a flight that is being resent, a random ID is often a little behind the one before.
         silence_us <= LATE_COPY_US
-            && !(self.stream.counters().repeats > 0 && self.may_resend_flight(segment))
+            && sender.sightings >= TELLING_IDS
             && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
     }
 
-    /// How far a segment's IP ID is behind the latest packet's, if it is.
+    /// Picked up midway, the vantage shows a pure ACK behind its highest. It was overtaken, or is a late mirror's copy.
+    #[inline]
+    pub fn is_followed_by_old_ack(&self, segment: &Segment) -> bool {
+        !self.sender.has(SeenFlags::ANY_SYN)
+            && self.has_passed_ack(segment)
+            && self.silence_us(segment) <= LATE_COPY_US
+    }
+
+    pub(super) fn has_passed_ack(&self, segment: &Segment) -> bool {
+        segment.span() == 0 && is_ordinary(segment) && self.ack.is_some_and(|ack| ack.is_after(segment.ack()))
+    }
+
+    /// Whether the sender had no cause to repeat a packet within the time of a late copy: no acknowledgement asks for
+    /// it, and it is not the last, which a probe repeats (RFC 8985, section 7).
+    pub(super) fn is_repeated_without_cause(&self, segment: &Segment) -> bool {
+        let context = self.context;
+        self.has_passed_ack(segment)
+            || (segment.len > 0
+                && self.stream.next.is_after(segment.end())
+                && context.clocks_agree
+                && !context.peer_repeats_ack
+                && context.ack.is_some_and(|ack| ack != segment.seq()))
+    }
+
+    /// How far a segment's IP ID is behind the latest packet's, if it is. A random one says nothing unless it is the same.
     fn ids_behind(&self, segment: &Segment) -> Option<u16> {
+        let most = if self.sender.traits.ids_may_be_random() { 0 } else { MAX_IDS_APART };
         Some(self.fingerprint.ip_id.wrapping_sub(segment.ip_id))
-            .filter(|&ids| segment.ip_id != 0 && ids <= MAX_IDS_APART)
+            .filter(|&ids| segment.ip_id != 0 && ids <= most)
     }
 
     pub(super) fn silence_us(&self, segment: &Segment) -> u32 {
@@ -239,6 +265,17 @@ impl LatestPacket<'_> {
         }
     }
 
+    /// Whether a client's SYN follows its retry sooner than any timer, and the server has gone on.
+    pub(super) fn repeats_answered_retry(&self, segment: &Segment) -> bool {
+        !segment.flags.any(Flags::ACK)
+            && segment.ttl != 0
+            && self.sender.has(SeenFlags::SYN)
+            && self.context.handshake_retried
+            && self.context.peer_is_established
+            && self.seen_span(segment) > 0
+            && self.silence_us(segment) <= LATE_COPY_US
+    }
+
     /// After a SYN or SYN-ACK that may have been a late copy, the sender's next packet comes twice too.
     #[inline]
     fn confirms_late_syn(&self, segment: &Segment, fingerprint: Fingerprint) -> bool {
@@ -273,6 +310,6 @@ impl LatestPacket<'_> {
 }
 
 /// Whether a packet that was sent `after_us` later than another would have a newer timestamp.
-fn outlasts_tick(segment: &Segment, after_us: u32) -> bool {
+pub(super) fn outlasts_tick(segment: &Segment, after_us: u32) -> bool {
     segment.marks.any(Marks::TIMESTAMPS) && after_us > COPY_US
 }

@@ -28,7 +28,7 @@ pub const LATE_COPY_US: u32 = 50_000;
 const BURST_COPY_US: u32 = 200;
 
 /// IP IDs that are further apart than this may as well be random.
-const MAX_IDS_APART: u16 = 2_048;
+pub const MAX_IDS_APART: u16 = 2_048;
 
 /// The IP ID, and a hash of the other header fields that routers leave alone.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

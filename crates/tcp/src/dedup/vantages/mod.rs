@@ -53,7 +53,7 @@ pub struct Vantages {
     pub copies: u64,
     pub copied_bytes: u64,
     list: SmallVec<[Vantage; 2]>,
-    /// Present once a vantage has seen one packet twice.
+    /// Present once a vantage has seen one packet twice, and while a mirror is suspected.
     duplicates: Option<Box<DuplicateFilter>>,
     extras: Option<Box<Extras>>,
     series_score: SeriesScore,
@@ -227,7 +227,7 @@ impl Vantages {
     }
 
     pub fn has_duplicates(&self) -> bool {
-        self.duplicates.is_some()
+        self.duplicates.as_ref().is_some_and(|duplicates| !duplicates.is_suspicion())
     }
 
     /// Whether packets were forgotten while their copies could still come.
@@ -325,7 +325,7 @@ impl Vantages {
         let is_behind = vantage.pending_copies > 0;
         let owes_repeat =
             is_behind && self.in_series() && stream.counters().repeats < sender.stream.counters().repeats;
-        let pattern = (vantage.active && !owes_repeat)
+        let mut pattern = (vantage.active && !owes_repeat)
             .then(|| latest.is_copied_by(segment, Fingerprint::of(segment)))
             .flatten();
         // Its timestamp is held against the direction's newest, which the vantage must have shown. After loss,
@@ -338,6 +338,24 @@ impl Vantages {
             && (is_level || self.active().count() == 1)
             && latest.is_followed_by_old_packet(segment);
         let otherwise = if is_old { Copied::Packet } else { Copied::Nothing };
+        if let Some(suspicion) = self.duplicates.take_if(|duplicates| duplicates.is_suspicion()) {
+            match suspicion.is_confirmed_by(segment, at as u8, &latest) {
+                Some(true) => pattern = Some(CopyPattern::Overlooked),
+                Some(false) if pattern.is_none() => {
+                    self.duplicates = Some(suspicion);
+                    return otherwise;
+                }
+                _ => {}
+            }
+        }
+        if pattern.is_none()
+            && self.duplicates.is_none()
+            && vantage.active
+            && latest.is_followed_by_old_ack(segment)
+        {
+            self.duplicates = Some(Box::new(DuplicateFilter::suspecting(at as u8, &latest)));
+            return otherwise;
+        }
         if let (Some(pattern), None) = (pattern, &self.duplicates) {
             self.duplicates = Some(Box::new(DuplicateFilter::found_by(segment, pattern, &latest)));
         }
@@ -424,7 +442,7 @@ impl HalfConnection {
         let vantages = self
             .vantages
             .as_ref()
-            .filter(|vantages| vantages.series_score.is_weak() && vantages.duplicates.is_none());
+            .filter(|vantages| vantages.series_score.is_weak() && !vantages.has_duplicates());
         vantages
             .filter(|vantages| lacks_id_and_timestamp && vantages.copies > 0)
             .map_or(0, |vantages| vantages.copied_bytes)

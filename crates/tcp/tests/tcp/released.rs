@@ -1,0 +1,38 @@
+//! States as release 0.3.0 stored them.
+
+use crosstap_packet::Marks;
+use crosstap_tcp::Connection;
+
+use crate::script::*;
+
+/// What it wrote after [`sightings`].
+const STATE: &[u8] = include_bytes!("version-3.state");
+
+/// Random IP IDs, and short retransmissions in a run.
+fn sightings() -> Vec<Sighting> {
+    let flight = |ms: f64| (0..4).map(move |at| data(ms + f64::from(at), at));
+    let sent = after_handshake(flight(50.0).chain(flight(300.0))).into_iter();
+    let mut sent = Vec::from_iter(sent.zip(1u16..).map(|(own, at)| own.id(at.wrapping_mul(20_011))));
+    sent[1].segment.mss = 1_460;
+    sent
+}
+
+#[test]
+fn a_state_of_0_3_0_is_read_whole_and_goes_on() {
+    let sent = sightings();
+    let mut own = Connection::open(sent[0].tap, &sent[0].segment, &RULES);
+    sent[1..].iter().for_each(|next| own.observe(next.tap, &next.segment, &RULES));
+    let mut read = Connection::decode(&mut &*STATE, 3).unwrap();
+    let mut written = Vec::new();
+    read.encode(&mut written);
+    assert_eq!(written, STATE);
+
+    let merged = client(500.0, "A", 1_400, 5_000, 3_000);
+    for next in [ack(320.0, 4).sacking(1_000, 1_400, Marks::DSACK), merged, merged.later(300.0)] {
+        [&mut own, &mut read].into_iter().for_each(|state| state.observe(next.tap, &next.segment, &RULES));
+    }
+    let record = read.record(&KEY, &RULES);
+    assert_eq!(record, own.record(&KEY, &RULES));
+    // The merged frame counts by the stored MSS.
+    assert_eq!((record.c2s.retransmissions, record.c2s.spurious_retransmissions), (Some(6), Some(4)));
+}
