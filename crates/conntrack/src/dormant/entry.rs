@@ -4,6 +4,7 @@
 //! that its exposure began, the version of its state, and that state.
 //!
 //! A *tombstone* has no state. It stands for the connections up to its time that a full key has dropped.
+//! A *trace* has no state either, but an exposure. It stands for a connection that might be dormant but for an outage.
 
 use crosstap_tcp::{DormantState, STATE_VERSION};
 
@@ -79,7 +80,11 @@ impl<'a> DormantEntry<'a> {
     }
 
     pub fn is_tombstone(&self) -> bool {
-        self.state.is_empty()
+        self.state.is_empty() && self.exposure.is_empty()
+    }
+
+    pub fn is_trace(&self) -> bool {
+        self.state.is_empty() && !self.exposure.is_empty()
     }
 
     /// Orders a key's entries by their last packets, whatever order they were stored in.

@@ -40,7 +40,7 @@ impl TrackerState {
             let hash = entry.hash(&self.hasher);
             has_rival |=
                 others.is_none_or(|others| others.iter().any(|other| other.holds(entry.key(), hash)));
-            if until_us > self.horizon_us && entry.connection().may_retry_handshake() {
+            if until_us > self.horizon_us && !entry.is_trace() && entry.connection().may_retry_handshake() {
                 evicted_attempts.insert(hash, until_us);
             }
         });
@@ -123,7 +123,7 @@ fn retries_until_us(last_seen_us: u64) -> u64 {
 }
 
 /// A reset counts as one whatever its other flags, and so can resume an established connection.
-fn is_of_handshake(segment: &Segment) -> bool {
+pub(super) fn is_of_handshake(segment: &Segment) -> bool {
     (segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::RST)) || crosstap_tcp::is_refusal(segment)
 }
 

@@ -10,10 +10,11 @@ pub(crate) mod table;
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
-use crosstap_record::{Handshake, PartialReason, PartialScope, Record};
+use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
 
 use self::entry::DormantEntry;
+use self::eviction::is_of_handshake;
 use self::table::DormantTable;
 use crate::eviction::filter::EvictionFilter;
 use crate::state::{CloseCause, TrackerState};
@@ -54,6 +55,8 @@ pub(crate) struct Recall {
     pub is_in_doubt: bool,
     /// It may belong to one that was dropped because the key was full.
     pub may_be_dropped: bool,
+    /// It may belong to one that has [left a trace](TrackerState::leave_trace), and shares this exposure with it.
+    pub exposed_since_us: Option<u64>,
 }
 
 impl Dormant {
@@ -163,12 +166,51 @@ impl TrackerState {
         record: &Record,
         scope: Option<PartialScope>,
     ) {
-        let (exposure_us, last_seen_us) = (self.exposure_us(&entry.conn, record), record.last_seen_us);
         let kind = match &entry.conn {
             conn if conn.is_half_open() => ATTEMPTS,
             conn if conn.is_stray() => STRAYS,
             _ => ESTABLISHED,
         };
+        let rules = self.rules;
+        self.keep(entry, hash, record, kind, |out| {
+            let key = flow_key(&entry.key);
+            entry.conn.read(&rules, |connection| connection.encode_dormant(&key, record, scope, &rules, out))
+        });
+    }
+
+    /// Takes a connection that cannot resume, and whose `record` has just closed. An outage in its `window` may have
+    /// changed which of the key's connections took the packets that ended it: any of them takes a reset. Then what
+    /// follows might have been a later piece. That is partial anyway if the outage is near the last packet.
+    #[inline]
+    pub fn leave_trace<const N: usize, S: Tracked>(
+        &mut self,
+        entry: &Entry<N, S>,
+        hash: u64,
+        record: &Record,
+        window: Range<u64>,
+    ) {
+        let is_end_in_doubt =
+            record.ending == Ending::Reset || record.partial_reasons.contains(PartialReason::Ambiguous);
+        let near_end = self.silent_before_us(record.last_seen_us)..window.end;
+        if is_end_in_doubt
+            && !entry.conn.is_half_open()
+            && self.outages.overlap(window)
+            && !self.outages.overlap(near_end)
+        {
+            self.keep(entry, hash, record, if entry.conn.is_stray() { STRAYS } else { ESTABLISHED }, |_| {});
+        }
+    }
+
+    #[inline(never)]
+    fn keep<const N: usize, S: Tracked>(
+        &mut self,
+        entry: &Entry<N, S>,
+        hash: u64,
+        record: &Record,
+        kind: usize,
+        put_state: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let (exposure_us, last_seen_us) = (self.exposure_us(&entry.conn, record), record.last_seen_us);
         let is_wanted = self.timeouts.forgotten_before_us(self.deadline_us(last_seen_us)) <= last_seen_us;
         if !is_wanted || last_seen_us < self.swept_before_us()[kind] {
             return;
@@ -176,12 +218,7 @@ impl TrackerState {
         self.make_dormant_room();
         let Dormant { established, attempts, strays, scratch, .. } = &mut self.dormant;
         scratch.clear();
-        DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, |out| {
-            let key = flow_key(&entry.key);
-            entry.conn.read(&self.rules, |connection| {
-                connection.encode_dormant(&key, record, scope, &self.rules, out)
-            })
-        });
+        DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, put_state);
         let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
         let table = &mut [established, attempts, strays][kind];
         table.insert(dormant, None, &self.hasher);
@@ -229,8 +266,12 @@ impl TrackerState {
         });
         known.sort_unstable_by_key(|(entry, ..)| entry.age_order());
         let (mut may_be_dropped, mut is_in_doubt) = (false, false);
+        let mut exposed_since_us = None;
         let found = known.into_iter().rev().find_map(|(entry, kind, slot)| {
             may_be_dropped |= entry.is_tombstone();
+            if entry.is_trace() && !is_of_handshake(segment) {
+                exposed_since_us = exposed_since_us.into_iter().chain([entry.exposed_since_us()]).min();
+            }
             let piece = entry.connection().resume(tap, segment, &self.rules, &mut is_in_doubt)?;
             Some((Full { exposed_since_us: entry.exposed_since_us(), ..Full::new(piece) }, kind, slot))
         });
@@ -239,7 +280,7 @@ impl TrackerState {
             self.outages.note_exposure(piece.exposed_since_us);
             Box::new(piece)
         });
-        Recall { resumed, is_in_doubt, may_be_dropped }
+        Recall { resumed, is_in_doubt, may_be_dropped, exposed_since_us }
     }
 
     /// A later piece's counts also depend on the taps that saw only the pieces before it.

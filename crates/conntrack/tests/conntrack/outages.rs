@@ -10,7 +10,7 @@ use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap};
-use crate::{IDLE_US, MS, RULES, SECOND, START_US, model, seeds};
+use crate::{IDLE_US, MS, RULES, SECOND, START_US, WINDOW_US, model, seeds};
 
 pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
     (0..rng.random_range(1..5))
@@ -231,9 +231,8 @@ fn a_syn_near_a_partial_connections_numbers_begins_a_partial_one() {
     assert_whole_records_are_right(&packets, Side::Low, 0..10);
 }
 
-/// See `journal/bugs/long-property-runs.md`. The gap changes which connection takes a reset, long afterwards.
+/// See `journal/bugs/after-a-partial-reset.md`. The gap changes which connection takes a reset, long afterwards.
 #[test]
-#[should_panic(expected = "the whole record from 39611 ms differs")]
 fn what_follows_the_reset_of_a_partial_connection_is_partial_or_right() {
     use Side::{High, Low};
     let (ack, syn_ack) = (Flags::ACK, Flags::SYN | Flags::ACK);
@@ -258,4 +257,41 @@ fn what_follows_the_reset_of_a_partial_connection_is_partial_or_right() {
         (39711, High, syn_ack, 1_569_443_635, 2_843_505_528, 0),
     ];
     assert_whole_records_are_right(&packets, High, 14_000..19_000);
+}
+
+#[test]
+fn a_reset_long_after_a_gap_leaves_a_trace_for_the_resume_window() {
+    let last_us = START_US + 20 * SECOND;
+    // The gap, when a stray follows the reset, whether that is partial, and how many traces are left.
+    for (gap_us, after_us, is_partial, traces) in [
+        (START_US + SECOND, IDLE_US + WINDOW_US - 1, true, 1),
+        (START_US + SECOND, IDLE_US + WINDOW_US, false, 1),
+        (last_us - IDLE_US + 1, IDLE_US + WINDOW_US - 1, true, 0),
+        (last_us - IDLE_US, IDLE_US + WINDOW_US - 1, true, 1),
+        (START_US - 10 * SECOND, IDLE_US + SECOND, false, 0),
+    ] {
+        // A new connection on these ports is whole all the same.
+        for is_syn in [false, true] {
+            let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
+            shard.tracker.declare_gap(3, gap_us..gap_us + 1);
+            shard.feed(&at_one_tap(ends.establish(START_US, MS)));
+            (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)])));
+            shard.feed(&at_one_tap([ends.send(last_us, Side::Low, Flags::RST, 0)]));
+            shard.commit(last_us + IDLE_US);
+            assert_eq!(shard.tracker.stats().dormant, traces, "{gap_us}");
+            let next_us = last_us + after_us;
+            (last_us + IDLE_US + 1..next_us - 100 * MS)
+                .step_by(500_000)
+                .for_each(|now_us| shard.commit(now_us));
+            shard.fail_over();
+            let next = if is_syn { Endpoints::new(1, 1 << 30).syn(next_us) } else { ends.data(next_us) };
+            shard.feed(&at_one_tap([next]));
+            let record = shard.finish(START_US + 60 * SECOND).pop().unwrap();
+            assert_eq!(
+                record.missing_taps[..] == [3],
+                is_partial && !is_syn,
+                "{gap_us} {after_us}: {record:?}"
+            );
+        }
+    }
 }
