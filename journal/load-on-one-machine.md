@@ -17,6 +17,6 @@ In every run the packets read, counted, committed and in the sink are equal, `ve
 `status` gives a worst delay of up to 3 s more than this method, which was not traced.
 
 The last budget was meant to leave room for a quarter of the burst. It was worked out for six nodes, and left far less: 30.9 M records were evicted, 471,000 of them with a
-completed handshake. One node's peak was 11 MiB over its budget.
+completed handshake. One node's peak was 11 MiB over its budget. The likely cause is that it took in whole batches, which [it no longer does](bugs/r3-batch-beyond-the-budget.md); this run was not repeated.
 
 Loopback has no limit like the network that held [full load](full-load.md) back, so these runs do not show that full load holds.

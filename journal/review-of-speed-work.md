@@ -72,4 +72,6 @@ An [independent review](second-look-tracker.md) has since mended the route chang
 No fresh captures were made. `sprayed twice` has no scenario among the lab captures, so its row is empty. The fuzzers were not run on the changed codec.
 
 The allocator's smaller pages are set in `.cargo/config.toml`, which `cargo install --git` ignores. Every documented way to build reads it, and the
-deployment guide now says so. Such a build has the pages that 0209a84 had; its peak was not measured again.
+deployment guide now says so. Such a build has the pages that 0209a84 had; the budget's reserves date from then.
+Under heavy eviction such a node peaked at 97 of 128 MiB and at 221 of 256, against 98 and 212 with the smaller pages, in one run each. So it keeps its budget.
+The allocator's build script takes the setting only from the environment. To force it, the project would have to carry a copy of the allocator, or refuse to build without it.

@@ -15,7 +15,7 @@ processes was made once, on a busy host. The nine scripts that first showed thes
 | Fixes | Run | Result |
 |---|---|---|
 | H1, H2 | Five voters, with 300 ms between all. The leader restarts, a follower dies, and then the leader is retired. | No healthy node is fenced, and no record is late. The founder hands over once without need, which costs 1.5 s at the start: the others took over 3 s to report. |
-| H1, H2, H4 | Every sync on all three nodes takes 0.3 to 2 s, 1 to 3.5 s, or 0.5 to 7 s, for a minute. | No hand-over. Nodes were fenced 0, 0 and 1 times, and 0, 3 and 0 times before the fixes. |
+| H1, H2, H4 | Every sync on all three nodes takes 0.3 to 2 s, 1 to 3.5 s, or 0.5 to 7 s, for a minute. | No hand-over. Nodes were fenced 0, 0 and 1 times, and 0, 3 and 0 times before the fixes. That [stays open](bugs/disks-that-all-turn-slow.md). |
 | H1, H2, H4 | Five nodes take 1 M packets/s on one core, which 30 or 150 busy loops share. | Nobody is fenced or steps down. With 150, Raft itself elects four times, and records are late. All packets are counted. |
 | H2, H4 | 160 simulator seeds with only their taps' and the sink's faults, half of them with a small outbox and an outage of 50 s. | Nobody is fenced. |
 | H3, H7 | Two voters are added to three, and not started. Then a restart, a power cut, and one of them is retired. | It goes on. Retiring a running voter meanwhile is refused, although Raft could have done without it. |

@@ -71,6 +71,19 @@ fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
     assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
 }
 
+/// An open bug: see journal/bugs/disks-that-all-turn-slow.md.
+#[test]
+#[should_panic(expected = "a node is fenced that is no slower than the others")]
+fn no_node_is_fenced_for_meeting_first_what_all_disks_do() {
+    // Every commit takes 7 s, but for those that the first four nodes make in the first 6 s.
+    let fenced = fenced_if(|now_us, node, _, report| {
+        let slow_us = now_us.checked_sub(if node.0 < 4 { 6 * SECOND } else { 0 });
+        report.commit_age_us = 1 + slow_us.map_or(now_us % SECOND, |us| us % (7 * SECOND));
+        true
+    });
+    assert!(fenced.is_empty(), "a node is fenced that is no slower than the others");
+}
+
 #[test]
 fn a_node_that_has_just_booted_has_the_failure_timeout_for_its_first_report() {
     for (first_report_s, fenced) in [(11, [].into()), (12, [4].into())] {
