@@ -12,16 +12,16 @@ use rustix::time::{ClockId, clock_gettime};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use tokio::signal::unix::{SignalKind, signal};
 
-/// The first SIGINT or SIGTERM sets `stop`. A second ends the process.
+/// SIGINT and SIGTERM set `stop`. However many come, they never end the process, which may hold packets that cannot
+/// be captured again: `timeout` sends two at once.
 pub fn set_on_signal(stop: &Arc<AtomicBool>) -> io::Result<()> {
     for signal in [SIGINT, SIGTERM] {
-        signal_hook::flag::register_conditional_default(signal, Arc::clone(stop))?;
         signal_hook::flag::register(signal, Arc::clone(stop))?;
     }
     Ok(())
 }
 
-/// A new flag for [`set_on_signal`]. SIGHUP sets it too, and never ends the process: a terminal that closes sends two.
+/// A new flag for [`set_on_signal`]. SIGHUP sets it too.
 pub fn stop_flag() -> io::Result<Arc<AtomicBool>> {
     let stop = Arc::default();
     if hangup_would_kill() {

@@ -75,12 +75,21 @@ fn agent_without_a_terminal(rig: &Rig, setting: &str) -> KilledOnDrop {
 
 #[test]
 fn a_terminal_that_closes_stops_the_agent_in_order() {
+    assert_spools_despite_repeated(&[Signal::HUP]);
+}
+
+#[test]
+fn no_number_of_signals_keeps_the_agent_from_spooling() {
+    assert_spools_despite_repeated(&[Signal::TERM, Signal::INT]);
+}
+
+fn assert_spools_despite_repeated(signals: &[Signal]) {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rig.cluster.nodes[0].kill().unwrap();
     let KilledOnDrop(agent) = &mut agent_without_a_terminal(&rig, "--default-signal=HUP");
     feed(&rig, agent.stdin.as_mut().unwrap());
     wait_until("the agent's exit", || {
-        kill_process(Pid::from_child(agent), Signal::HUP).unwrap();
+        signals.iter().for_each(|&signal| kill_process(Pid::from_child(agent), signal).unwrap());
         agent.try_wait().unwrap().is_some()
     });
     assert!(agent.wait().unwrap().success());
