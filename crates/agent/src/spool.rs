@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use crosstap_clock::wall_us;
 use crosstap_protocol::messages::SpoolState;
-use crosstap_slice::{Batch, Slice};
+use crosstap_slice::{Batch, Slice, tap_of_spool};
 
 use crate::spool_file::SpoolFile;
 
@@ -157,7 +157,7 @@ impl Spool {
         let mut bytes = 0;
         for entry in fs::read_dir(&self.dir)? {
             let entry = entry?;
-            if entry.file_name().to_string_lossy().rsplitn(4, '.').nth(3) == Some(&self.tap) {
+            if tap_of_spool(&entry.file_name().to_string_lossy()) == Some(&self.tap) {
                 bytes += entry.metadata()?.len();
             }
         }

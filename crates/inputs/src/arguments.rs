@@ -118,10 +118,11 @@ pub fn take_spools(lists: &mut [List<PathBuf>]) -> anyhow::Result<BTreeMap<Strin
     for list in lists {
         for path in std::mem::take(&mut list.files) {
             if is_spool(&path).with_context(|| path.display().to_string())? {
-                spooled
-                    .entry(list.name.clone().unwrap_or_else(|| default_name(&path)))
-                    .or_default()
-                    .push(path);
+                let own_name =
+                    path.file_name().and_then(OsStr::to_str).and_then(crosstap_slice::tap_of_spool);
+                let name =
+                    list.name.as_deref().or(own_name).map_or_else(|| default_name(&path), String::from);
+                spooled.entry(name).or_default().push(path);
             } else {
                 list.files.push(path);
             }

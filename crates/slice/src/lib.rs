@@ -25,7 +25,7 @@ pub use grid::Grid;
 pub use index::RunIndex;
 pub use open_step::{Cutter, OpenStep, WINDOW_US};
 pub use sharding::Sharding;
-pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool};
+pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool, tap_of_spool};
 pub use step::{ClosedStep, SortedRuns, StepSize, StepSorter};
 
 /// A capture that ends in mid-traffic has a gap from this long after it stopped. If all others have stopped by then,

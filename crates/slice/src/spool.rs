@@ -48,6 +48,12 @@ pub fn is_spool(start: &[u8]) -> bool {
     start.starts_with(MAGIC)
 }
 
+/// The tap of a file that an agent has named `TAP.TIME.KIND.spool`. A tap's name may have dots.
+pub fn tap_of_spool(file_name: &str) -> Option<&str> {
+    let mut parts = file_name.strip_suffix(".spool")?.rsplitn(3, '.').skip(1);
+    parts.next()?.parse::<u64>().ok().and(parts.next())
+}
+
 /// Writes a new spool. Batches may come in any order, and several may share an interval.
 /// Write a batch that lacks some of its slices as `lossy`, so that its records are marked partial.
 pub struct SpoolWriter<W> {

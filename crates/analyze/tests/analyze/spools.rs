@@ -77,3 +77,21 @@ fn an_empty_file_beside_spools_is_left_out() {
         assert_same_records(records, analyse(taps(&traffic), 1, AMPLE_BYTES).0);
     }
 }
+
+#[test]
+fn spools_belong_to_the_taps_that_wrote_them_though_their_names_have_dots() {
+    let dir = tempfile::tempdir().unwrap();
+    for name in [
+        "edge.osl.17.lost",
+        "edge.osl.18.unanswered",
+        "edge.ber.17.lost",
+        "10.0.0.1.17.lost",
+        "moved.by.hand",
+    ] {
+        write(&dir.path().join(format!("{name}.spool")), &[]);
+    }
+    let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+    let spooled = crosstap_inputs::open(&[dir.path()], options).unwrap().inputs().spooled.clone();
+    let files = Vec::from_iter(spooled.iter().map(|(tap, paths)| (&tap[..], paths.len())));
+    assert_eq!(files, [("10.0.0.1", 1), ("edge.ber", 1), ("edge.osl", 2), ("moved", 1)]);
+}
