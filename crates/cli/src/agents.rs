@@ -26,8 +26,8 @@ const ROUND: Duration = Duration::from_millis(20);
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Buffer and spool")]
 pub struct AgentArgs {
-    /// Memory for each tap's unanswered packets [default: max-lag plus 20 s at 40 Gb/s, which is 3.5GiB for
-    /// 30 s, but for all taps together at most a quarter of the machine or cgroup]
+    /// Memory for each tap's unanswered packets [default: max-lag plus 20 s at 40 Gb/s, which is 3.1GiB for
+    /// 24 s, but for all taps together at most a quarter of the machine or cgroup]
     #[arg(long, value_name = "SIZE")]
     buffer: Option<ByteSize>,
     /// Where packets that the cluster did not count are kept, for `crosstap analyze`

@@ -11,9 +11,11 @@ use libc::{sockaddr_ll, tpacket_block_desc, tpacket_hdr_v1, tpacket3_hdr};
 
 use super::socket::Socket;
 
-const BLOCK_BYTES: usize = 128 << 10;
-/// The kernel hands over a block that is not full after about this long.
-const RETIRE_MS: u32 = 20;
+/// The largest page size, of which a block must be a multiple.
+const BLOCK_BYTES: usize = 64 << 10;
+/// The kernel hands over a block that is not full after about this long. So a ring lasts for no longer than this
+/// times its blocks, however light the traffic.
+const RETIRE_MS: u32 = 30;
 
 const PREFETCH_BYTES: usize = 2048;
 
@@ -221,5 +223,18 @@ impl Drop for Ring {
     fn drop(&mut self) {
         // SAFETY: this is the mapping made in `new`, and nothing borrows from it any more.
         unsafe { libc::munmap(self.memory.cast(), self.blocks * BLOCK_BYTES) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::InterfaceOptions;
+
+    #[test]
+    fn the_default_rings_hold_light_traffic_for_longer_than_the_default_max_lag() {
+        let InterfaceOptions { rings, buffer_bytes } = InterfaceOptions::default();
+        let lasts_us = (buffer_bytes / rings / BLOCK_BYTES) as u64 * u64::from(RETIRE_MS) * 1000;
+        assert!(lasts_us > crosstap_timing::DEFAULT_MAX_LAG_US, "{lasts_us} us");
     }
 }

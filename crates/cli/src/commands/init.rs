@@ -47,7 +47,7 @@ struct Settings {
     /// How far two taps' clocks may differ [default: 250ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_skew: Option<Duration>,
-    /// How long to wait for a tap that is silent or behind [default: 30s]
+    /// How long to wait for a tap that is silent or behind [default: 24s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_lag: Option<Duration>,
     /// Each node's memory budget, such as 24GiB [default: a share of its machine or cgroup]
