@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
-use crosstap_config::Config;
+use crosstap_config::{Config, NodeEntry};
 use tokio::runtime::Runtime;
 
 use crate::agent::{Agent, Options, Outcome};
@@ -43,6 +43,14 @@ impl Fleet {
         };
         let threads = agents.into_iter().enumerate().map(run).collect();
         Ok(Fleet { taps_shared, threads, stop, _network: network })
+    }
+
+    /// From now on the taps call these nodes at these addresses, besides those that they know.
+    pub fn also_call(&self, nodes: &[NodeEntry]) {
+        for shared in &self.taps_shared {
+            let addresses = nodes.iter().map(|node| (node.name.clone(), node.address.clone()));
+            shared.state.lock().other_addresses.extend(addresses);
+        }
     }
 
     pub fn is_done(&self) -> bool {

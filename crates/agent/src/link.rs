@@ -53,7 +53,8 @@ impl Session for NodeSession {
     fn target(&self) -> Target {
         let state = self.shared.state.lock();
         let node = &state.buffer.nodes()[self.node];
-        Target::new(&node.name, &node.address)
+        let other = state.other_addresses.get(&node.name).unwrap_or(&node.address);
+        Target::new(&node.name, &node.address).or_at(other)
     }
 
     async fn wait_for_demand(&mut self) -> bool {

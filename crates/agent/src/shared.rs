@@ -1,6 +1,6 @@
 //! What a tap's threads and links share. Nothing slow is done under its lock.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crosstap_clock::{steady, wall_us};
@@ -37,6 +37,8 @@ pub struct State {
     has_guessed_wrong: bool,
     /// Nodes that answered with another cluster's certificate or another protocol version.
     pub incompatible_nodes: BTreeSet<usize>,
+    /// Where else to call some nodes, by name.
+    pub other_addresses: BTreeMap<String, String>,
     /// Why the latest attempt to reach a node failed.
     pub connect_error: Option<String>,
     /// The source is to stop.
@@ -114,6 +116,7 @@ impl Shared {
             guess: None,
             has_guessed_wrong: false,
             incompatible_nodes: BTreeSet::new(),
+            other_addresses: BTreeMap::new(),
             connect_error: None,
             closing: false,
             source_end: None,

@@ -3,18 +3,20 @@
 use std::ffi::{OsStr, OsString};
 use std::io::Write;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_agent::{Faults, Pace, Recording, Source, wall_us};
+use crosstap_agent::{Faults, Fleet, Pace, Recording, Source, wall_us};
 use crosstap_capture::InterfaceOptions;
-use crosstap_config::{Config, Identity};
+use crosstap_config::{Config, Identity, NodeEntry};
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::agents::{self, AgentArgs};
 use crate::arguments::{ConfigFile, TunnelEnds};
 use crate::{counters, process};
+
+const REREAD_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 #[command(group(clap::ArgGroup::new("source").required(true)))]
@@ -77,7 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let is_live = taps.iter().any(|(_, source)| source.is_live());
     let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
-    let outcomes = agents::watch(fleet, !is_live, |_| Ok(()))?;
+    let outcomes = agents::watch(fleet, !is_live, follow_addresses(&args.config, config.nodes))?;
     counters::print(&outcomes);
     let generator_cpu: Duration = outcomes.iter().map(|outcome| outcome.generator_cpu).sum();
     if !generator_cpu.is_zero() {
@@ -89,6 +91,27 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         );
     }
     agents::check(&outcomes)
+}
+
+/// Passes on the addresses that change in the file. If all nodes move at once, none is left to tell the agent.
+fn follow_addresses(
+    file: &ConfigFile,
+    mut known: Vec<NodeEntry>,
+) -> impl FnMut(&Fleet) -> anyhow::Result<()> {
+    let mut read_at = Instant::now();
+    move |fleet| {
+        if read_at.elapsed() >= REREAD_INTERVAL {
+            read_at = Instant::now();
+            // A named pipe cannot be read again, and a file that is being edited must not stop the capture.
+            if (file.path.is_file() || file.path.is_dir())
+                && let Ok(Config { nodes, .. }) = file.load()
+            {
+                fleet.also_call(&Vec::from_iter(nodes.iter().filter(|node| !known.contains(node)).cloned()));
+                known = nodes;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// A tap that was declared later may have credentials without being in the file.

@@ -1,12 +1,15 @@
 //! Changes of the voters as the manual describes them, down to a single one.
 
+use std::io::Write;
+use std::process::Stdio;
 use std::time::Duration;
 
 use crosstap_config::{Config, NodeEntry};
 use crosstap_protocol::admin::Admin;
-use crosstap_protocol::status::Status;
+use crosstap_protocol::status::{Status, TapState};
 
 use crate::harness::*;
+use crate::live::{PCAP_HEADER, pcap_syn};
 
 fn start(nodes: usize) -> Rig {
     Rig::start(nodes, &[""; 0], Duration::from_secs(1))
@@ -71,7 +74,10 @@ fn a_cluster_of_one_goes_on_while_an_added_voter_has_yet_to_start() {
 
 #[test]
 fn the_only_voter_moves_to_another_address() {
-    let mut rig = start(1);
+    move_only_node(&mut start(1));
+}
+
+fn move_only_node(rig: &mut Rig) {
     let (port, path) = (crosstap_local::reserve_port().unwrap(), rig.cluster.config_path());
     let (old, new) = (&rig.cluster.config.nodes[0].address, port.local_addr().unwrap().to_string());
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(old, &new)).unwrap();
@@ -88,6 +94,18 @@ fn the_only_voter_moves_to_another_address() {
     while !block_on(client.status()).is_ok_and(is_moved) {
         assert!(began.elapsed() < LIMIT, "the cluster kept the old address");
     }
+}
+
+#[test]
+fn a_running_agent_follows_the_only_node_to_the_address_in_its_file() {
+    let mut rig = Rig::start(1, &["a"], Duration::from_secs(1));
+    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    wait(&mut rig, "hear its tap", |status| status.taps[0].state == TapState::Live);
+    move_only_node(&mut rig);
+    pipe.write_all(&pcap_syn(crosstap_agent::wall_us(), 1)).unwrap();
+    assert_eq!(sightings(&rig.wait_for_export(1)), 1);
 }
 
 #[test]
