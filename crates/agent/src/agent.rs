@@ -68,6 +68,7 @@ impl Agent {
             step_us: config.batch.as_micros() as u64,
             room: StepRoom::beside(options.capacity.bytes()),
             max_skew_us: config.max_skew.as_micros() as u64,
+            max_lag_us: config.max_lag.as_micros() as u64,
         };
         let hello = Hello {
             feed: source.feed(),
@@ -149,7 +150,7 @@ impl<'a> Supervisor<'a> {
     ) -> anyhow::Result<()> {
         let shared = self.shared;
         let mut end = EndDetector { began: Instant::now(), stopped: None, live: shared.hello.live };
-        let mut announces = warns && shared.hello.live;
+        let [mut announces, mut tells_of_wait] = [warns && shared.hello.live; 2];
         loop {
             let mut state = shared.state.lock();
             if state.clock.is_known() && std::mem::take(&mut announces) {
@@ -161,6 +162,12 @@ impl<'a> Supervisor<'a> {
             }
             if let Some(result) = end.check(&state) {
                 return result;
+            }
+            if state.closing && state.buffer.counters().pending > 0 && std::mem::take(&mut tells_of_wait) {
+                tracing::info!(
+                    tap = shared.name,
+                    "stopping: it waits up to {FINAL_ACK_WAIT:?} for answers, and spools the rest"
+                );
             }
             if state.spool_queue.is_empty() {
                 shared.changed.wait_for(&mut state, ROUND);

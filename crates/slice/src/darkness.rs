@@ -29,6 +29,7 @@ const _: () = {
 
 /// Takes every frame of a tap in time order, and names the times in which it was dark.
 pub(crate) struct Darkness {
+    pub first_frame_us: Option<u64>,
     last_frame_us: u64,
     /// From when the traffic counts as steady, unless it pauses first.
     steady_from_us: u64,
@@ -39,7 +40,13 @@ pub(crate) struct Darkness {
 
 impl Darkness {
     pub fn new() -> Darkness {
-        Darkness { last_frame_us: 0, steady_from_us: u64::MAX, longest_pause_us: 0, suspect_us: None }
+        Darkness {
+            first_frame_us: None,
+            last_frame_us: 0,
+            steady_from_us: u64::MAX,
+            longest_pause_us: 0,
+            suspect_us: None,
+        }
     }
 
     /// The last frame's time, and the longest silence that is not worth judging, unless any is.
@@ -92,6 +99,7 @@ impl Darkness {
 
     #[cold]
     fn judge_silence(&mut self, time_us: u64, is_packet: bool, activity: &Activity) -> Option<Range<u64>> {
+        self.first_frame_us.get_or_insert(time_us);
         let silence_us = time_us.saturating_sub(self.last_frame_us);
         if silence_us <= PAUSE_US {
             self.longest_pause_us = self.longest_pause_us.max(silence_us);
@@ -107,7 +115,7 @@ impl Darkness {
     }
 
     /// Whether steady traffic of many connections was in mid-flight at the last frame.
-    fn is_busy(&self, activity: &Activity) -> bool {
+    pub fn is_busy(&self, activity: &Activity) -> bool {
         let within = |span_us: u64| {
             activity
                 .connections()

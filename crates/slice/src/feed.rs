@@ -102,6 +102,16 @@ impl Feed {
         self.batcher.advance(watermark_us);
         dark_us.is_some()
     }
+
+    /// Whether a silence after the last frame is darkness.
+    pub fn is_busy(&mut self) -> bool {
+        self.darkness.is_busy(self.batcher.open_step().sorter.activity())
+    }
+
+    /// The time of the first frame that showed the mirror to work.
+    pub fn first_frame_us(&self) -> Option<u64> {
+        self.darkness.first_frame_us
+    }
 }
 
 impl<C: Cutter> Feed<C> {

@@ -7,17 +7,15 @@ use crosstap_capture::{DropReport, Interface, InterfaceOptions, Round};
 use crosstap_clock::wall_us;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
-use crosstap_timing::SECOND;
 use parking_lot::Mutex;
 
 use super::Slicing;
 use super::holdback::Holdback;
+use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress};
 use super::recording::Capture;
 use crate::shared::{Delivery, Shared};
 
 const PIPE_ROUND: Duration = Duration::from_millis(20);
-/// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
-const PIPE_DELAY_US: u64 = 2 * SECOND;
 
 /// A [`ClockGuard`] with real clocks, which delivers to the tap's buffer.
 struct LiveFeed {
@@ -29,6 +27,8 @@ struct LiveFeed {
     search: TcpSearch,
     /// Whether the operator has been told that the cluster's time is in the future.
     said_cluster_is_ahead: bool,
+    /// Whether its pipe had regular frames, and has been waited for in vain.
+    is_overdue: bool,
 }
 
 impl LiveFeed {
@@ -44,6 +44,7 @@ impl LiveFeed {
             capture_drops: None,
             search: TcpSearch::default(),
             said_cluster_is_ahead: false,
+            is_overdue: false,
         };
         feed.report_skew(None);
         feed
@@ -146,17 +147,39 @@ impl LiveFeed {
         }
     }
 
+    fn report_darkness(&mut self) {
+        let (is_dark, tap) = (self.guard.is_dark() || self.is_overdue, &self.shared.name);
+        let was_dark = std::mem::replace(&mut self.shared.state.lock().buffer.is_dark, is_dark);
+        match (was_dark, is_dark) {
+            (false, true) if self.is_overdue => {
+                tracing::warn!(tap, "its pipe had regular frames, and now gives none; is its capture stuck?");
+            }
+            (false, true) => tracing::warn!(tap, "it was busy, and now shows no frame; is its mirror down?"),
+            (true, false) => tracing::info!(tap, "it shows frames again"),
+            _ => {}
+        }
+    }
+
+    fn follow_pipe(&mut self, pace: &mut PipePace) {
+        let now_us = wall_us();
+        let progress = pace.handle_round(now_us, self.guard.is_busy());
+        let time_us = match progress {
+            Progress::Unknown => return,
+            Progress::Reached(time_us) => time_us,
+            Progress::Overdue(time_us) => {
+                self.guard.declare_gap(now_us);
+                time_us
+            }
+        };
+        self.is_overdue = matches!(progress, Progress::Overdue(_)) && pace.is_regular();
+        self.holdback.handle_time(now_us);
+        self.advance(time_us);
+    }
+
     /// The capture has shown every frame that it stamped before `time_us`.
     fn advance(&mut self, time_us: u64) {
-        let (was_dark, tap) = (self.guard.is_dark(), &self.shared.name);
         self.guard.advance(time_us);
-        if self.guard.is_dark() != was_dark {
-            self.shared.state.lock().buffer.is_dark = !was_dark;
-            match was_dark {
-                false => tracing::warn!(tap, "it was busy, and now shows no frame; is its mirror down?"),
-                true => tracing::info!(tap, "it shows frames again"),
-            }
-        }
+        self.report_darkness();
         let reached_us = self.guard.reached_us();
         let held =
             |guard: &mut ClockGuard| self.holdback.is_due(reached_us).then(|| guard.deliver_counters());
@@ -242,15 +265,16 @@ pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> 
     if pipe.may_have_statistics() {
         feed.holdback = Holdback::new(PIPE_DELAY_US);
     }
-    // The feed, until it is closed, and the time of the last frame since the last round, be it TCP or not.
-    let slot = Arc::new(Mutex::new((Some(feed), None)));
+    // It has the feed until that is closed.
+    let slot =
+        Arc::new(Mutex::new((Some(feed), PipePace::new(slicing.step_us, slicing.max_lag_us, wall_us()))));
     let (reader_slot, drops_slot) = (Arc::clone(&slot), Arc::clone(&slot));
     pipe.on_drops(Box::new(move |report| {
         drops_slot.lock().0.iter_mut().for_each(|feed| feed.handle_pipe_drops(report));
     }));
     let reader = std::thread::spawn(move || {
         pipe.read(|frame, repair| {
-            let (Some(feed), newest_us) = &mut *reader_slot.lock() else { return false };
+            let (Some(feed), pace) = &mut *reader_slot.lock() else { return false };
             // Undoes the reader's repair of clock steps, because the guard has to see them.
             let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
             if feed.guard.is_ahead(frame.time_us) {
@@ -261,16 +285,15 @@ pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> 
             }
             feed.push(&frame, repair.restamped);
             if !feed.guard.is_ahead(frame.time_us) {
-                *newest_us = Some(frame.time_us);
+                pace.handle_frame(frame.time_us);
             }
             true
         })
     });
     while !reader.is_finished() && shared.sleep(PIPE_ROUND).is_ok() {
-        let (Some(feed), newest_us) = &mut *slot.lock() else { break };
+        let (Some(feed), pace) = &mut *slot.lock() else { break };
         feed.check_clocks();
-        feed.holdback.handle_time(wall_us());
-        feed.advance(newest_us.take().unwrap_or_else(|| wall_us() - PIPE_DELAY_US));
+        feed.follow_pipe(pace);
     }
     let ended = reader.is_finished();
     let feed = slot.lock().0.take();

@@ -3,6 +3,7 @@
 mod holdback;
 mod limit;
 mod live;
+mod pipe_pace;
 mod playback;
 mod recording;
 
@@ -40,13 +41,14 @@ enum Kind {
     Interface(String, InterfaceOptions, Box<Interface>),
 }
 
-/// The cluster's settings for cutting packets into slices, and the clock error that it allows.
+/// The cluster's settings for cutting packets into slices, and the clock error and delay that it allows.
 #[derive(Clone)]
 pub(crate) struct Slicing {
     pub sharding: Sharding,
     pub step_us: u64,
     pub room: StepRoom,
     pub max_skew_us: u64,
+    pub max_lag_us: u64,
 }
 
 impl Slicing {

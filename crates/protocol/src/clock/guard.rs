@@ -102,6 +102,16 @@ impl ClockGuard {
         self.is_dark
     }
 
+    /// See [`Feed::is_busy`].
+    pub fn is_busy(&mut self) -> bool {
+        self.feed.is_busy()
+    }
+
+    /// See [`Feed::first_frame_us`].
+    pub fn first_frame_us(&self) -> Option<u64> {
+        self.feed.first_frame_us()
+    }
+
     pub fn handle_clocks(&mut self, clocks: Reading) {
         let expected_us = self.clocks.wall_us + (clocks.steady - self.clocks.steady);
         let (stepped, was_skewed) =

@@ -1,0 +1,189 @@
+//! Decides how far a live pipe has come while it gives no frame. Its link may be quiet, or its frames held up.
+
+use crosstap_timing::SECOND;
+
+/// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
+pub(super) const PIPE_DELAY_US: u64 = 2 * SECOND;
+/// Rounds that are this far apart show that the agent did not run. Its reader then gets `CATCH_UP_US` to find
+/// what waits in the pipe.
+const ASLEEP_US: u64 = SECOND / 2;
+const CATCH_UP_US: u64 = SECOND;
+/// Frames are regular once they have come for `REGULAR_US` with no pause longer than `PAUSE_US`.
+const PAUSE_US: u64 = 5 * SECOND;
+const REGULAR_US: u64 = 30 * SECOND;
+/// After a longer pause that takes `UNUSUAL` times the pause, up to `REGULAR_AT_LAST_US`, since the traffic may
+/// come in bursts.
+const UNUSUAL: u64 = 10;
+const REGULAR_AT_LAST_US: u64 = 600 * SECOND;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Progress {
+    /// The agent has only just woken, and knows nothing.
+    Unknown,
+    /// Every frame before this time has come.
+    Reached(u64),
+    /// Frames from before this time may be on their way, but can be waited for no longer.
+    Overdue(u64),
+}
+
+/// All times are the wall clock's.
+pub(super) struct PipePace {
+    step_us: u64,
+    max_lag_us: u64,
+    round_us: u64,
+    /// The latest round that came after a sleep.
+    woke_us: u64,
+    /// The latest round that had a frame.
+    heard_us: u64,
+    has_frame: bool,
+    /// The last frame's stamp, or zero.
+    frame_us: u64,
+    regular_from_us: u64,
+    longest_pause_us: u64,
+}
+
+impl PipePace {
+    pub fn new(step_us: u64, max_lag_us: u64, now_us: u64) -> PipePace {
+        PipePace {
+            step_us,
+            max_lag_us,
+            round_us: now_us,
+            woke_us: 0,
+            heard_us: 0,
+            has_frame: false,
+            frame_us: 0,
+            regular_from_us: u64::MAX,
+            longest_pause_us: 0,
+        }
+    }
+
+    /// Takes every frame, be it TCP or not.
+    #[inline]
+    pub fn handle_frame(&mut self, time_us: u64) {
+        let pause_us = if self.frame_us == 0 { 0 } else { time_us.abs_diff(self.frame_us) };
+        if self.frame_us == 0 || pause_us > PAUSE_US {
+            self.regular_from_us = time_us + (UNUSUAL * pause_us).clamp(REGULAR_US, REGULAR_AT_LAST_US);
+            self.longest_pause_us = 0;
+        } else {
+            self.longest_pause_us = self.longest_pause_us.max(pause_us);
+        }
+        (self.frame_us, self.has_frame) = (time_us, true);
+    }
+
+    /// Whether a long silence would be out of character.
+    pub fn is_regular(&self) -> bool {
+        self.regular_from_us <= self.frame_us
+    }
+
+    /// Call it many times a second. The silence of a tap that `is_busy` is left to the rule for dark mirrors.
+    pub fn handle_round(&mut self, now_us: u64, is_busy: bool) -> Progress {
+        if std::mem::replace(&mut self.round_us, now_us).abs_diff(now_us) > ASLEEP_US {
+            self.woke_us = now_us;
+        }
+        if std::mem::take(&mut self.has_frame) {
+            self.heard_us = now_us;
+            return Progress::Reached(self.frame_us);
+        }
+        if now_us.abs_diff(self.woke_us) < CATCH_UP_US {
+            return Progress::Unknown;
+        }
+        let due_us = now_us - PIPE_DELAY_US;
+        let awaited_us = if now_us.abs_diff(self.heard_us) < PIPE_DELAY_US {
+            // It may be in the middle of a backlog.
+            self.frame_us
+        } else if self.is_regular() && !is_busy {
+            // The last frame's batch must leave, or the cluster might give the tap up and refuse it.
+            self.frame_us + (2 * self.longest_pause_us).saturating_sub(PIPE_DELAY_US).max(self.step_us)
+        } else {
+            due_us
+        };
+        if awaited_us < due_us && self.frame_us + self.max_lag_us < now_us {
+            Progress::Overdue(due_us)
+        } else {
+            Progress::Reached(awaited_us.min(due_us))
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use crosstap_timing::MILLISECOND;
+
+    use super::Progress::*;
+    use super::*;
+
+    fn us(ms: u64) -> u64 {
+        1_800_000_000 * SECOND + ms * MILLISECOND
+    }
+
+    /// Rounds with a frame at every multiple of `every_ms`. Returns what the last one said.
+    fn run(pace: &mut PipePace, span_ms: Range<u64>, every_ms: u64) -> Progress {
+        let round = |ms: u64| {
+            if ms.is_multiple_of(every_ms) {
+                pace.handle_frame(us(ms));
+            }
+            pace.handle_round(us(ms), false)
+        };
+        span_ms.step_by(20).map(round).reduce(|_, later| later).unwrap()
+    }
+
+    fn silence(pace: &mut PipePace, span_ms: Range<u64>) -> Progress {
+        run(pace, span_ms, u64::MAX)
+    }
+
+    fn after_frames(until_ms: u64, every_ms: u64) -> PipePace {
+        let mut pace = PipePace::new(2 * SECOND, 24 * SECOND, us(0));
+        run(&mut pace, 0..until_ms + 1, every_ms);
+        pace
+    }
+
+    #[test]
+    fn a_regular_pipe_that_falls_silent_is_waited_for_after_its_last_batch_and_then_has_a_gap() {
+        for (every_ms, held_ms) in [(500, 42_000), (4000, 46_000)] {
+            let pace = &mut after_frames(40_000, every_ms);
+            assert_eq!(silence(pace, 40_020..64_001), Reached(us(held_ms)));
+            assert_eq!(silence(pace, 64_020..64_021), Overdue(us(62_020)));
+            assert_eq!(silence(pace, 64_040..900_001), Overdue(us(898_000)));
+        }
+    }
+
+    #[test]
+    fn a_pipes_usual_pauses_hold_nothing_up() {
+        assert_eq!(silence(&mut after_frames(40_000, 4000), 40_020..43_981), Reached(us(41_980)));
+    }
+
+    #[test]
+    fn a_pipe_with_rare_frames_or_bursts_is_quiet() {
+        for (until_ms, every_ms) in [(60_000, 6000), (20_000, 100)] {
+            let pace = &mut after_frames(until_ms, every_ms);
+            assert_eq!(silence(pace, until_ms + 20..100_001), Reached(us(98_000)));
+            run(pace, 100_020..160_000, 100);
+            assert_eq!(silence(pace, 160_000..200_001), Reached(us(198_000)));
+        }
+    }
+
+    #[test]
+    fn a_busy_pipes_silence_goes_on_to_be_judged_as_darkness() {
+        let pace = &mut after_frames(40_000, 20);
+        silence(pace, 40_020..50_000);
+        assert_eq!(pace.handle_round(us(50_000), true), Reached(us(48_000)));
+    }
+
+    #[test]
+    fn an_agent_that_was_paused_does_not_pass_the_frames_that_wait_for_it() {
+        let pace = &mut after_frames(1000, 1000);
+        assert_eq!(silence(pace, 23_000..23_900), Unknown);
+        pace.handle_frame(us(2000));
+        assert_eq!(silence(pace, 23_900..25_000), Reached(us(2000)));
+        assert_eq!(silence(pace, 25_000..27_001), Reached(us(25_000)));
+    }
+
+    #[test]
+    fn frames_that_are_always_too_late_do_not_hold_the_watermark() {
+        let pace = &mut PipePace::new(2 * SECOND, 24 * SECOND, us(3_600_000));
+        pace.handle_frame(us(0));
+        assert_eq!(silence(pace, 3_600_000..3_600_021), Overdue(us(3_598_020)));
+    }
+}
