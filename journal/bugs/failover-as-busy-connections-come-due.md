@@ -22,3 +22,4 @@ What is not committed by 25.5 s can always be late then, so the only cure is to 
 fault, to spare three that coincide, and was not done.
 
 **Tests.** `a_failover_may_take_all_its_time_just_as_busy_connections_come_due` and `a_split_vote_may_come_just_as_a_wait_ends_…` in `tools/sim/src/waiting.rs`.
+`two_split_votes_may_come_…` shows what is left, and is expected to fail.

@@ -165,20 +165,36 @@ fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
     assert_eq!(world.raft.cluster.totals.late_records, 0, "the failover made records late");
 }
 
-#[test]
-fn a_split_vote_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connections() {
+/// The leader is killed at several moments around the give-up, and the next is elected after `election_us`.
+fn late_records_as_the_default_wait_ends(election_us: u64) -> u64 {
     // A tap that stalls at the end of a batch is given up on latest.
     let stall = Fault { at_us: 31_900 * MILLISECOND, ..fault(&(Kind::TapStall, None, 0, 45)) };
     let scenario = scenario(DEFAULT_MAX_LAG_US, vec![stall]);
     let workload = Workload::new(&scenario);
-    for at_ms in (55_400..56_600).step_by(200) {
+    let late_records = |at_ms: u64| {
         let mut world = World::new(&scenario, &workload, false);
         world.run_until(at_ms * MILLISECOND).unwrap();
         world.begin(Fault { at_us: world.now_us, ..fault(&(Kind::Kill, None, 0, 60)) });
-        world.raft.election_us = Some(world.now_us + 3 * ELECTION_MAX_US);
+        world.raft.election_us = Some(world.now_us + election_us);
         world.run().unwrap();
-        assert_eq!(world.raft.cluster.totals.late_records, 0, "at {at_ms} ms");
-    }
+        world.raft.cluster.totals.late_records
+    };
+    (55_400..56_600).step_by(200).map(late_records).sum()
+}
+
+#[test]
+fn a_split_vote_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connections() {
+    assert_eq!(late_records_as_the_default_wait_ends(3 * ELECTION_MAX_US), 0);
+}
+
+#[test]
+#[should_panic(expected = "the election made records late")]
+fn two_split_votes_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connections() {
+    assert_eq!(
+        late_records_as_the_default_wait_ends(3650 * MILLISECOND),
+        0,
+        "the election made records late"
+    );
 }
 
 #[test]
