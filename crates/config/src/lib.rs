@@ -8,6 +8,7 @@ mod directory;
 mod names;
 mod parse;
 mod render;
+mod voters;
 
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
@@ -17,6 +18,7 @@ use bytesize::ByteSize;
 pub use credentials::Credentials;
 pub use directory::{FILE_NAME, create, issue};
 pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
+pub use voters::lopsided_votes;
 
 /// The site of a node or tap that names none.
 pub const DEFAULT_SITE: &str = "main";
@@ -162,25 +164,5 @@ impl Config {
         let nodes = self.nodes.iter().map(|node| Identity::Node(node.name.clone()));
         let taps = self.taps.iter().map(|tap| Identity::Tap(tap.name.clone()));
         nodes.chain(taps).chain([Identity::Admin])
-    }
-
-    /// Marks 1, 3 or 5 nodes as voters, taking one from each site in turn.
-    ///
-    /// Five are taken from five sites on, or from seven nodes on. With fewer, three outlast a site's loss
-    /// just as well.
-    pub fn choose_voters(&mut self) {
-        let rank_in_site =
-            |at: usize| self.nodes[..at].iter().filter(|node| node.site == self.nodes[at].site).count();
-        let mut order: Vec<_> = (0..self.nodes.len()).map(|at| (rank_in_site(at), at)).collect();
-        order.sort_unstable();
-        let sites = order.iter().filter(|(rank, _)| *rank == 0).count();
-        let voters = match self.nodes.len() {
-            0..3 => 1,
-            3..7 if sites < 5 => 3,
-            _ => 5,
-        };
-        for (place, (_, at)) in order.into_iter().enumerate() {
-            self.nodes[at].voter = place < voters;
-        }
     }
 }

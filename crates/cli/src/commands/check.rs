@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::Context;
-use crosstap_config::{Config, FILE_NAME};
+use crosstap_config::{Config, FILE_NAME, lopsided_votes};
 use crosstap_net::Tls;
 use humantime::format_duration;
 
@@ -42,6 +42,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         println!("prefix-groups    {} groups", groups.names().len());
     }
     println!("credentials      {credentials} of {} are here", config.identities().count());
+    if let Some(risk) = lopsided_votes(config.nodes.iter().map(|node| (&*node.site, node.voter))) {
+        println!("VOTES            {risk}");
+    }
     Ok(())
 }
 

@@ -113,6 +113,10 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             status.pieces_short_of_copies
         )?;
     }
+    let staying = status.nodes.iter().filter(|node| node.standing != Membership::Retired);
+    if let Some(risk) = crosstap_config::lopsided_votes(staying.map(|node| (&*node.site, node.voter))) {
+        writeln!(out, "VOTES      {risk}")?;
+    }
     match &status.restart_obstacle {
         None => writeln!(out, "restart    safe for any one node")?,
         Some(obstacle) => writeln!(out, "restart    wait: {obstacle}")?,

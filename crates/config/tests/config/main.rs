@@ -118,6 +118,33 @@ fn names_and_addresses() {
 }
 
 #[test]
+fn with_three_sites_or_more_the_chosen_voters_outlast_the_loss_of_any() {
+    for sizes in (0..7usize.pow(4)).map(|n| [1, 7, 49, 343].map(|unit| n / unit % 7)) {
+        let sites: String = "abcd".chars().zip(sizes).flat_map(|(site, size)| vec![site; size]).collect();
+        let nodes = config(&sites).nodes;
+        let voters: Vec<_> = nodes.iter().filter(|node| node.voter).map(|node| &node.site).collect();
+        let is_outlasted = |lost| voters.iter().filter(|&site| site != lost).count() * 2 > voters.len();
+        assert!(
+            sizes.iter().filter(|&&size| size > 0).count() < 3 || voters.iter().all(is_outlasted),
+            "{sites}"
+        );
+    }
+}
+
+#[test]
+fn a_site_with_half_the_votes_is_named_if_there_are_sites_to_move_them_to() {
+    let lopsided = |nodes: &[(&'static str, bool)]| crosstap_config::lopsided_votes(nodes.iter().copied());
+    assert!(
+        lopsided(&[("a", true), ("b", true), ("b", true), ("c", true)])
+            .unwrap()
+            .starts_with("site b has 2 of 4")
+    );
+    assert!(lopsided(&[("a", true), ("b", false), ("c", false)]).is_some());
+    assert_eq!(lopsided(&[("a", true), ("b", true), ("b", false), ("c", true)]), None);
+    assert_eq!(lopsided(&[("a", true), ("b", true), ("b", true)]), None);
+}
+
+#[test]
 fn voters_are_spread_over_sites() {
     let cases = [
         ("a", "a"),
@@ -126,6 +153,9 @@ fn voters_are_spread_over_sites() {
         ("aabbcc", "abc"),
         ("abcde", "abcde"),
         ("aaabbbccc", "aabbc"),
+        ("aaaaabc", "abc"),
+        ("aaaabbc", "aabbc"),
+        ("aaaabcd", "aabcd"),
         ("aaabbbcccdddeeefffggg", "abcde"),
     ];
     for (sites, expected) in cases {
