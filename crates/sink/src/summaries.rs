@@ -79,6 +79,21 @@ pub async fn roll_up_before(sink: &Sink, end: u64) -> Result<usize, SinkError> {
     outcome
 }
 
+/// The first of the minutes up to `last` that follow every health sample and roll-up among them. A leader writes both,
+/// so to one that has yet to write either, any that it finds are an earlier cluster's.
+pub async fn first_unkept_minute(sink: &Sink, last: u64) -> Result<Option<u64>, SinkError> {
+    let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..last + 1, crate::Order::NewestFirst);
+    let mut first = last;
+    while let Some(minute) = minutes.next().await? {
+        let Listing { summaries, roll_ups, .. } = Listing::of(sink, minute).await?;
+        if !roll_ups.is_empty() || summaries.iter().any(|name| name.ends_with(".health.summary")) {
+            return Ok((minute < last).then_some(first));
+        }
+        first = minute;
+    }
+    Ok(Some(first))
+}
+
 async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
     let listing = Listing::of(sink, minute).await?;
     let Reading { summary, covers, unreadable } = listing.read(sink, Wanted::ALL).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, off_thread, roll_up_before};
+use crosstap_sink::{Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
 use samples::Sample;
 
 use crate::handle::Handle;
@@ -73,8 +73,7 @@ async fn record(
 ) -> Result<(), SinkError> {
     let mut samples = sample.news(last);
     if is_beginning {
-        let first_minute =
-            MinuteWalk::new(sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst).next().await?;
+        let first_minute = first_unkept_minute(sink, layout::minute_of(sample.time_us)).await?;
         samples.insert(0, sample.beginning(first_minute));
     }
     for Sample { time_us, taps } in samples {
@@ -121,4 +120,45 @@ fn health(status: &Status) -> Vec<TapHealth> {
         }
     });
     taps.collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_export::layout::MINUTE_US;
+    use crosstap_export::summary::Wanted;
+
+    use super::*;
+
+    /// A cluster's first sample, which lies `second`s into `minute`.
+    async fn begin(sink: &Sink, minute: u64, second: u64, dropped: u64) {
+        let tap = TapHealth { tap: "t".into(), dropped: Some(dropped), ..TapHealth::default() };
+        let sample = Sample::before(minute * MINUTE_US + second * 1_000_000, vec![tap]);
+        record(sink, "n", &sample, None, true).await.unwrap();
+    }
+
+    /// The totals of drops in a minute, in the order of time.
+    async fn drops(sink: &Sink, minute: u64) -> Vec<u64> {
+        let summary = crosstap_sink::read_minute(sink, minute, Wanted::ALL).await.unwrap();
+        let mut samples: Vec<_> =
+            summary.tables.health.rows().iter().flat_map(|(_, own)| own.clone()).collect();
+        samples.sort_unstable();
+        samples.iter().filter_map(|sample| sample.dropped).collect()
+    }
+
+    #[tokio::test]
+    async fn a_new_clusters_totals_begin_after_those_of_an_earlier_one_in_its_sink() {
+        let dir = tempfile::tempdir().unwrap();
+        let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+        let old = [TapHealth { tap: "t".into(), dropped: Some(1437), ..TapHealth::default() }];
+        let file = health_file("old", 10 * MINUTE_US + 5, &old);
+        sink.put(&file.path, file.bytes).await.unwrap();
+        let traffic = health_file("new", 14 * MINUTE_US, &[]);
+        sink.put(&traffic.path.replace(".health", ""), traffic.bytes).await.unwrap();
+
+        begin(&sink, 15, 20, 7).await;
+        assert_eq!(drops(&sink, 10).await, [1437]);
+        assert_eq!((drops(&sink, 14).await, drops(&sink, 15).await), (vec![0], vec![7]));
+        begin(&sink, 15, 50, 9).await;
+        assert_eq!(drops(&sink, 15).await, [7, 0, 9], "a third cluster, within the minute");
+    }
 }

@@ -35,10 +35,10 @@ impl Sample {
         opening.into_iter().chain([self.clone()]).collect()
     }
 
-    /// Says that a new cluster's totals began at zero, in `first_minute` if that is earlier than this sample's.
+    /// Says that a new cluster's totals began at zero: as `first_minute` opened or, if it has no minute to itself, just
+    /// before this sample.
     pub fn beginning(&self, first_minute: Option<u64>) -> Sample {
-        let minute = first_minute.unwrap_or(u64::MAX).min(self.time_us / MINUTE_US);
-        self.edited(minute * MINUTE_US, |tap| {
+        self.edited(first_minute.map_or(self.time_us - 1, |minute| minute * MINUTE_US), |tap| {
             (tap.lag_us, tap.gap_us, tap.refused, tap.dropped, tap.retired) =
                 (None, 0, Some(0), Some(0), false);
         })
