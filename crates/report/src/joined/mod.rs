@@ -15,7 +15,7 @@ use std::time::Duration;
 use combine::combine;
 use crosstap_export::columns::Vocabulary;
 use crosstap_export::{FormatError, Labels, Problem};
-use crosstap_record::{Ending, Path, Record};
+use crosstap_record::Record;
 use crosstap_sink::{Order, Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 use held::{Held, Piece};
@@ -89,13 +89,6 @@ pub async fn find_connections(
     Ok(reader.problems)
 }
 
-/// Whether no piece can follow. A close that was seen from one side only, or through a gap, may not have been one.
-fn is_last(piece: &Record) -> bool {
-    matches!(piece.ending, Ending::Fin | Ending::Reset)
-        && matches!(piece.path, Path::Symmetric | Path::Asymmetric)
-        && piece.partial_reasons.is_empty()
-}
-
 struct Output<F> {
     in_range: RecordFilter,
     of_a_piece: RecordFilter,
@@ -145,16 +138,15 @@ impl Reader<'_> {
     ) -> Result<(), SinkError> {
         let TimeRange { from_us, to_us } = self.filter.time;
         let hold_if = |wanted| if wanted { Choice::Hold } else { Choice::Skip };
-        // The earliest beginning of a connection with a piece before the range, and of one that may go on after it.
+        // The earliest beginning of a connection with a piece before the range, and of any. No ending rules a later
+        // piece out: a FIN that only its ACK proved may come again.
         let (mut resumed_us, mut open_us) = (u64::MAX, u64::MAX);
         self.scan(self.filter.time, held, most, |piece, _, _| {
             let began_us = piece.began_us.unwrap_or(0);
             if !piece.is_first() {
                 resumed_us = resumed_us.min(began_us);
             }
-            if piece.began_us.is_none() || !is_last(&piece.record) {
-                open_us = open_us.min(began_us);
-            }
+            open_us = open_us.min(began_us);
             hold_if(!piece.is_first())
         })
         .await?;

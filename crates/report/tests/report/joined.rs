@@ -126,6 +126,25 @@ async fn each_column_follows_its_rule() {
 }
 
 #[tokio::test]
+async fn a_piece_after_the_range_is_found_though_the_one_before_ended_as_closed() {
+    let mut fixture = Fixture::empty();
+    let is_closed = |record: &&Record| {
+        let is_whole = record.partial_reasons.is_empty() && record.resumed_from_us.is_none();
+        is_whole && record.ending == Ending::Fin && !record.c2s.taps.is_empty() && !record.s2c.taps.is_empty()
+    };
+    let mut first = fixture.records.iter().find(is_closed).unwrap().clone();
+    let start_us = 1_800_000_000 * SECOND;
+    (first.first_seen_us, first.last_seen_us) = (start_us, start_us + SECOND);
+    let mut again =
+        Record { handshake: Handshake::Midstream, resumed_from_us: Some(start_us), ..first.clone() };
+    (again.first_seen_us, again.last_seen_us) = (start_us + 90 * SECOND, start_us + 91 * SECOND);
+    fixture.records = vec![first, again];
+    fixture.publish(&fixture.commits().concat()).await;
+    let rows = joined_rows(&fixture, "--to 2027-01-15T08:01", JoinLimits::default()).await;
+    assert_eq!((rows.len(), &rows[0]["pieces"]), (1, &json!(2)));
+}
+
+#[tokio::test]
 async fn a_connection_is_found_whole_though_only_some_pieces_match() {
     let fixture = three_pieces().await;
     let whole = joined_rows(&fixture, "", JoinLimits::default()).await;
