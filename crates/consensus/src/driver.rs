@@ -137,7 +137,10 @@ impl<M: Machine> Driver<M> {
             if applied {
                 local.set_standing(Readiness::Ready);
             }
-            membership::reconcile(raft, state).await
+            tokio::select! {
+                never = membership::reconcile(raft, state) => never,
+                never = crate::backlog::watch(raft) => never,
+            }
         };
         tokio::select! {
             never = catch_up => match never {},

@@ -4,6 +4,7 @@
 //! only once it knows what it may have forgotten (`boot`), and as leader makes the Raft group match the
 //! state's own list of peers (`membership`).
 
+mod backlog;
 mod boot;
 mod driver;
 mod machine;

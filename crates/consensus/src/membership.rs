@@ -88,7 +88,7 @@ fn heirs(group: &Membership, leader: &Name, caught_up: &BTreeSet<Name>) -> Vec<N
     group.voter_ids().filter(|name| can_elect && name != leader && caught_up.contains(name)).collect()
 }
 
-fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
+pub fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
     let answers = |name: &Name| {
         let answered = metrics.heartbeat.as_ref().and_then(|answered| answered.get(name)?.as_ref());
         answered.is_some_and(|at| at.elapsed() < CAUGHT_UP_SILENCE)

@@ -1,0 +1,155 @@
+//! A leader whose entries do not commit leaves its office.
+//!
+//! Raft keeps a leader for as long as its heartbeats arrive. Those are small, and still pass a link that is too
+//! narrow for its entries or that drops large packets.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+
+use crate::Machine;
+use crate::boot::is_quorum;
+use crate::membership::{caught_up, hand_over};
+use crate::types::Raft;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// How long an entry may take to commit. A sound link needs two round trips at most.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// It may also take this many times as long as the leader's own disk did. Where all disks are slow, nobody would do
+/// better, and an election might not finish.
+const DISK_FACTOR: u32 = 4;
+/// Patience doubles with each stepping down, in case every leader fares the same, until no entry was slow for this long.
+const MEMORY: Duration = Duration::from_secs(300);
+/// How long it then stays out of elections, which its longer log would win.
+const STAND_BACK: Duration = Duration::from_secs(4);
+
+pub async fn watch<M: Machine>(raft: &Raft<M>) -> Infallible {
+    let mut backlog = Backlog::default();
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        let metrics = raft.metrics().borrow_watched().clone();
+        let own = metrics.replication.as_ref().and_then(|held| held.get(&metrics.id));
+        let log = own.map(|own| Log {
+            last: metrics.last_log_index,
+            on_disk: own.as_ref().map(|entry| entry.index),
+            applied: metrics.last_applied.as_ref().map(|entry| entry.index),
+        });
+        if !backlog.check(log) {
+            continue;
+        }
+        let well = caught_up(&metrics);
+        if is_quorum(metrics.membership_config.membership(), |name| {
+            *name != metrics.id && well.contains(name)
+        }) {
+            tracing::warn!("this node leads, and steps down: its entries do not reach most voters in time");
+            backlog.step_down();
+            // If the heir lacks entries it declines. Heartbeats cease all the same, so the others elect somebody.
+            raft.runtime_config().elect(false);
+            hand_over(raft, None).await;
+            tokio::time::sleep(STAND_BACK).await;
+            raft.runtime_config().elect(true);
+        }
+    }
+}
+
+/// A leader's entries, by index.
+#[derive(Clone, Copy)]
+struct Log {
+    last: Option<u64>,
+    on_disk: Option<u64>,
+    applied: Option<u64>,
+}
+
+/// Counts time in checks, so that a pause of this process is none.
+#[derive(Default)]
+struct Backlog {
+    /// The last entry at each check that found a new one, until it is applied.
+    awaited: VecDeque<Entry>,
+    steps_down: u32,
+    since_slow: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    index: Option<u64>,
+    age: Duration,
+    for_own_disk: Duration,
+}
+
+impl Backlog {
+    /// Call this every [`CHECK_INTERVAL`], with the log while this node leads. Says whether an entry is overdue.
+    fn check(&mut self, log: Option<Log>) -> bool {
+        self.since_slow += CHECK_INTERVAL;
+        if self.since_slow > MEMORY {
+            self.steps_down = 0;
+        }
+        let Some(log) = log else {
+            self.awaited.clear();
+            return false;
+        };
+        if self.awaited.back().is_none_or(|entry| entry.index < log.last) {
+            self.awaited.push_back(Entry { index: log.last, ..Entry::default() });
+        }
+        self.awaited.retain(|entry| log.applied < entry.index);
+        for entry in &mut self.awaited {
+            entry.age += CHECK_INTERVAL;
+            if log.on_disk < entry.index {
+                entry.for_own_disk = entry.age;
+            }
+        }
+        let Some(entry) = self.awaited.front() else { return false };
+        if entry.age > PATIENCE {
+            self.since_slow = Duration::ZERO;
+        }
+        entry.age
+            > PATIENCE.saturating_mul(2u32.saturating_pow(self.steps_down)) + DISK_FACTOR * entry.for_own_disk
+    }
+
+    fn step_down(&mut self) {
+        self.awaited.clear();
+        self.steps_down += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A leader appends an entry at each check for a minute. Its disk and the commit each trail by so many checks.
+    /// Gives the check at which it is first overdue.
+    fn overdue_at(backlog: &mut Backlog, disk: u64, commit: u64) -> Option<u64> {
+        (1..600u64).find(|&now| {
+            backlog.check(Some(Log {
+                last: Some(now),
+                on_disk: now.checked_sub(disk),
+                applied: now.checked_sub(commit),
+            }))
+        })
+    }
+
+    #[test]
+    fn a_leader_steps_down_if_an_entry_is_slow_though_others_trickle_through() {
+        assert_eq!(overdue_at(&mut Backlog::default(), 0, 10), None);
+        assert_eq!(overdue_at(&mut Backlog::default(), 0, 11), Some(11));
+        assert_eq!(overdue_at(&mut Backlog::default(), 0, u64::MAX), Some(11));
+    }
+
+    #[test]
+    fn it_stays_if_its_own_disk_is_about_as_slow() {
+        assert_eq!(overdue_at(&mut Backlog::default(), 30, 90), None);
+        assert!(overdue_at(&mut Backlog::default(), 1, 90).is_some());
+    }
+
+    #[test]
+    fn leaders_that_all_fare_the_same_come_to_stay() {
+        let mut backlog = Backlog::default();
+        for expected in [Some(11), Some(21), Some(41), None] {
+            assert_eq!(overdue_at(&mut backlog, 0, 50), expected);
+            backlog.step_down();
+        }
+        assert!((0..3001).all(|_| !backlog.check(None)));
+        assert_eq!(overdue_at(&mut backlog, 0, 50), Some(11), "five minutes later");
+    }
+}
