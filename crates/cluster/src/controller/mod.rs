@@ -28,7 +28,6 @@ use crate::settings::Tuning;
 use crate::state::{ClusterState, Command};
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::Report;
-use crosstap_protocol::status::Membership;
 use crosstap_timing::{
     COOL_DOWN_US, CUT_OFF_US, HEARTBEAT_US, RETRY_US, SECOND, STALL_US, STARTUP_WAIT_US, SteadyTime,
 };
@@ -87,7 +86,7 @@ impl Controller {
     }
 
     pub fn handle_report(&mut self, from: NodeId, report: Report, now: SteadyTime) {
-        self.nodes.entry(from).or_default().handle_report(report, now);
+        self.nodes.entry(from).or_default().handle_report(report, self.leading_since, now);
     }
 
     pub fn fresh_report(&self, node: NodeId, now: SteadyTime) -> Option<&Report> {
@@ -275,10 +274,7 @@ impl Controller {
                 crashing.extend(diagnosis.crashing.then_some(index));
             }
         }
-        let can_take_over = |(node, _): (NodeId, _)| {
-            health[node.index()] >= Health::Healthy && cluster.member(node).membership == Membership::Active
-        };
-        let well = cluster.nodes().filter(|&node| can_take_over(node)).count();
+        let well = placement::heirs(cluster, &health).len();
         if self.cool_down.contains(&now) {
             failing.clear();
         }

@@ -12,6 +12,8 @@ const STAYS_UP_US: u64 = 10 * SECOND;
 #[derive(Default)]
 pub struct NodeMonitor {
     last_report: Option<LastReport>,
+    /// The epoch of the last report that had one.
+    last_epoch: u64,
     /// The greatest age of a commit that it has lately reported, and when.
     longest_commit: (u64, SteadyTime),
     /// Its epoch, while it has shards.
@@ -57,9 +59,18 @@ pub struct Diagnosis {
 }
 
 impl NodeMonitor {
-    pub fn handle_report(&mut self, report: Report, now: SteadyTime) {
-        if report.commit_age_us >= self.longest_commit_us(now) {
-            self.longest_commit = (report.commit_age_us, now);
+    /// What a commit took before `led_since` was spent waiting for a leader, and says nothing of the node's load.
+    pub fn handle_report(&mut self, report: Report, led_since: Option<SteadyTime>, now: SteadyTime) {
+        // A process that wakes after it was replaced at another address is never told so, and goes on reporting.
+        let has_successor =
+            self.fresh_report(now, STALL_US).is_some_and(|last| last.process != report.process);
+        if has_successor && report.epoch.is_some_and(|epoch| epoch < self.last_epoch) {
+            return;
+        }
+        self.last_epoch = report.epoch.unwrap_or(self.last_epoch);
+        let age_us = led_since.map_or(0, |since| report.commit_age_us.min(now - since));
+        if age_us >= self.longest_commit.0 || now >= self.longest_commit.1 + COOL_DOWN_US {
+            self.longest_commit = (age_us, now);
         }
         if self.last_report.as_ref().is_some_and(|last| last.report.process != report.process) {
             self.restarted_again = self.is_newly_restarted(now);
@@ -81,11 +92,12 @@ impl NodeMonitor {
         self.heard_at().max(self.down_at).max(awake_since)
     }
 
-    /// How long its commits have lately taken. The one in flight would say too little: it may have just begun, and
+    /// How long its commits have lately taken. The one in flight alone would say too little: it may have just begun, and
     /// a node that waits for slices on a full link has none.
     pub fn longest_commit_us(&self, now: SteadyTime) -> u64 {
         let (age_us, at) = self.longest_commit;
-        if now < at + COOL_DOWN_US { age_us } else { 0 }
+        let in_flight_us = self.last_report.as_ref().map_or(0, |last| last.report.commit_age_us);
+        in_flight_us.max(if now < at + COOL_DOWN_US { age_us } else { 0 })
     }
 
     pub fn fresh_report(&self, now: SteadyTime, timeout_us: u64) -> Option<&Report> {
@@ -129,5 +141,50 @@ impl NodeMonitor {
             self.stable_from = self.stable_from.max(now + probation_us);
         }
         Diagnosis { health, failing: stays_cut_off || stalled, crashing }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Takes reports as (second, process, epoch), and gives whose counts in the end, and whether the node is crashing.
+    fn after(reports: &[(u64, u64, Option<u64>)]) -> (u64, bool) {
+        let (mut monitor, mut now) = (NodeMonitor::default(), SteadyTime::ZERO);
+        for &(second, process, epoch) in reports {
+            now = SteadyTime::from_micros(second * SECOND);
+            monitor.handle_report(Report { process, epoch, ..Report::default() }, None, now);
+        }
+        let symptoms =
+            Symptoms { gone: false, booted: true, cut_off: false, out_of_date: false, slow: false };
+        (monitor.fresh_report(now, STALL_US).unwrap().process, monitor.diagnose(symptoms, now).crashing)
+    }
+
+    #[test]
+    fn a_replaced_process_that_wakes_is_no_restart_of_its_successor() {
+        let (old, new) = (|second| (second, 1, Some(3)), |second| (second, 2, Some(5)));
+        assert_eq!(after(&[old(1), new(30), old(31), new(31), old(32)]), (2, false));
+        assert_eq!(after(&[new(30), old(31), (32, 3, None), old(32)]), (3, false));
+    }
+
+    #[test]
+    fn a_lower_epoch_counts_after_a_recovery_from_an_older_state() {
+        assert_eq!(after(&[(1, 1, Some(5)), (2, 2, None), (3, 2, Some(3))]), (2, false));
+        assert_eq!(after(&[(1, 1, Some(5)), (9, 2, Some(3))]), (2, false));
+    }
+
+    #[test]
+    fn a_commit_that_waited_for_the_last_leader_excuses_no_slow_one_once_it_is_over() {
+        let (mut monitor, at) = (NodeMonitor::default(), |second| SteadyTime::from_micros(second * SECOND));
+        let mut longest_s = |second, age_s, led_since: Option<u64>| {
+            let report = Report { commit_age_us: age_s * SECOND, ..Report::default() };
+            monitor.handle_report(report, led_since.map(at), at(second));
+            monitor.longest_commit_us(at(second)) / SECOND
+        };
+        assert_eq!(
+            [longest_s(19, 7, None), longest_s(21, 9, Some(20)), longest_s(22, 0, Some(20))],
+            [7, 9, 1]
+        );
+        assert_eq!([longest_s(28, 6, Some(20)), longest_s(29, 0, Some(20))], [6, 6]);
     }
 }

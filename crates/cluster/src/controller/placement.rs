@@ -39,7 +39,7 @@ pub fn plan(
             .filter(|&node| level(node) >= wanted && is_active(cluster, node))
             .collect()
     };
-    let (healthy, stable) = (at_least(Health::Healthy), at_least(Health::Stable));
+    let (healthy, stable) = (heirs(cluster, health), at_least(Health::Stable));
     let current = cluster.shards().map(|(shard, s)| Placement {
         shard,
         owner: s.owner,
@@ -75,6 +75,14 @@ pub fn plan(
     moves.hand_over(cluster, &mut plan, now);
     scatter_standbys(cluster, &mut plan, &at_least(Health::Suspect), moves);
     plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
+}
+
+/// The nodes that may take shards that have no owner. Draining ones do if nobody else can.
+pub fn heirs(cluster: &ClusterState, health: &[Health]) -> Vec<NodeId> {
+    let healthy =
+        cluster.nodes().map(|(node, _)| node).filter(|node| health[node.index()] >= Health::Healthy);
+    let (active, draining): (Vec<_>, _) = healthy.partition(|&node| is_active(cluster, node));
+    if active.is_empty() { draining } else { active }
 }
 
 fn is_active(cluster: &ClusterState, node: NodeId) -> bool {
@@ -292,5 +300,16 @@ mod tests {
     fn a_node_that_sheds_load_has_that_many_shards_fewer() {
         let mut cluster = placed("abc", &[Healthy; 3]);
         assert_eq!(settle(&mut cluster, &[Stable; 3], &[3, 0, 0]), [6, 9, 9]);
+    }
+
+    #[test]
+    fn draining_nodes_stand_in_while_the_last_active_one_is_gone() {
+        let mut cluster = placed("abc", &[Healthy; 3]);
+        for node in [1, 2] {
+            Arc::make_mut(&mut cluster.members[node]).membership = Membership::Draining;
+        }
+        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [24, 0, 0]);
+        assert_eq!(settle(&mut cluster, &[Gone, Stable, Stable], &[0; 3]), [0, 12, 12]);
+        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [24, 0, 0]);
     }
 }

@@ -347,4 +347,16 @@ mod tests {
         assert!(!case.census().is_drained(NodeId(0)));
         assert!(case.census().refusal_reason(&Admin::RetireNode("n0".into())).is_some());
     }
+
+    #[test]
+    fn two_of_three_nodes_can_be_drained_before_either_is_retired() {
+        let mut case = Case::new("abc");
+        Arc::make_mut(&mut case.cluster.shards[0]).owner = Some(NodeId(0));
+        for node in [1, 2] {
+            Arc::make_mut(&mut case.cluster.members[node]).membership = Membership::Draining;
+        }
+        assert!(case.census().is_drained(NodeId(1)) && case.census().is_drained(NodeId(2)));
+        case.inventory(0).lacking.push(DELTA);
+        assert!(!case.census().is_drained(NodeId(1)), "it has the last copy");
+    }
 }
