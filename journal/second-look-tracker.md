@@ -29,6 +29,18 @@ The captures and seed 7101 have 87 such counts, against 9,756 that were mended. 
 The first two verdicts come from reading the rules, and the single connections were not traced. One real fault was among those of seed 7104: an overtaken segment
 from before a `midstream` record's first was dropped as a copy. It is mended.
 
+After 0.3.0, some were traced, which leaves 68.
+
+| counts | cause | verdict |
+|---|---|---|
+| 15 | The late copy of a retried SYN | [Mended](bugs/copy-of-a-retried-syn.md). 13 other spurious counts behind late mirrors are left, and were not traced. |
+| 4 | Two taps that each show two TTLs | [Mended](bugs/loss-between-taps-of-two-ttls.md). |
+| 10 | One connection, whose last packet in the capture is a retransmission at the first of two taps | No bug: it may be on its way to the second. |
+| 6 | One connection, whose first SYN reached only the first taps, with clocks 250 ms apart | Probably that SYN, of which nothing shows the route. |
+
+Also examined: a handshake that succeeds in a later piece is `inferred` in its joined row and in reports, and its last retry is in `retransmissions`. That is no bug. Both count as established,
+the manual says so, and the retry is a retransmission in the record too.
+
 ## The inputs of issues 21 and 22, without folding
 These hold: truncated frames; drops in a compressed pcapng; a link's 0.217% with clocks 3 ms apart; a null rate on merged frames; the RTT spike; the stall that is no dead
 link; late copies; the four slow handshakes; the route that leaves a tap; counted dormant evictions; and the pile on one key, at 0.25 s against 0.06.

@@ -21,10 +21,7 @@ missing it may be `ambiguous`, and then marks any new connection within 64 KiB o
 while each connection begins that near the last, and before that one's record has closed. Asking that both numbers be near failed: the partial connection had taken another's reset.
 Test: `outages::a_syn_near_a_partial_connections_numbers_…`.
 
-**Open: what follows a partial connection's reset.** In two seeds, with a `resume-window` of 4 s, a gap changed which of two overlapping connections on the same ports took a reset
-long afterwards. The partial one was then closed and forgotten. A packet over one `idle-timeout` later began a whole first piece, where the run without the gap has an `ambiguous` later one.
-Marking it needs a memory of every partial connection that has closed, which while a tap is down is every connection. Letting such a connection resume would join
-pieces across a reset, and nearly always wrongly. Neither was built. `outages::what_follows_the_reset_of_a_partial_connection_…` in `crates/conntrack` has the packets, and is expected to fail.
+**Fixed: [what follows a partial connection's reset](after-a-partial-reset.md).** The other two seeds had that.
 
 **Not traced.** With evictions, one of 8,690 seeds did the like, for a SYN at the very end of a 30-day `idle-timeout`. The seed was not kept, and seeds 0 to 3,908 did not show it.
 

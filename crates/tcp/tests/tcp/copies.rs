@@ -332,3 +332,27 @@ fn the_late_copy_of_a_retried_syn_is_one_though_the_connection_has_gone_on() {
         }
     }
 }
+
+/// A retransmission crosses two taps that each show both sides of a router. The second one's clock is 25 ms late.
+fn assert_no_link_is_blamed_at_two_ttls(acks: &[Sighting]) {
+    let mut sent = handshake();
+    sent[2] = sent[2].later(-10.0);
+    sent.extend([data(30.1, 0), data(30.2, 1), data(54.0, 2), data(55.0, 1)].iter().chain(acks));
+    let again = sent.iter().filter(|own| own.tap == A).map(|own| own.routed(A, 0.002));
+    let in_front = sent.iter().copied().chain(again);
+    let c2s = record(&Vec::from_iter(in_front.flat_map(|own| [own, own.routed(C + own.tap, 26.5)]))).c2s;
+    assert_eq!(c2s.retransmissions, Some(1));
+    assert_eq!((c2s.lost_between_taps, c2s.lost_between), (Some(0), None), "a link is blamed");
+}
+
+#[test]
+fn a_retransmission_that_is_acknowledged_before_a_late_tap_shows_it_is_not_lost_on_the_way_there() {
+    assert_no_link_is_blamed_at_two_ttls(&[ack(40.0, 1), ack(65.0, 3)]);
+}
+
+/// See journal/bugs/loss-between-taps-of-two-ttls.md.
+#[test]
+#[should_panic(expected = "a link is blamed")]
+fn a_retransmission_that_is_on_its_way_as_a_second_ttl_joins_is_not_lost() {
+    assert_no_link_is_blamed_at_two_ttls(&[ack(65.0, 3)]);
+}

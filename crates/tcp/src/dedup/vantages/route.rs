@@ -161,7 +161,14 @@ impl Vantages {
         let Some(join) = self.join() else { return };
         let (active, has_arrived) =
             (self.active().count(), !join.front.is_after(ack.unwrap_or(sender.stream.next - UNSEEN_FLIGHT)));
-        if active < 2 || (has_arrived && self.on_route().count() == active) {
+        // A retransmission from before it that one vantage has left out must be left out by those that trail, too.
+        let owes_repeat = |vantage: &Vantage| {
+            vantage.pending_copies > 0
+                && !vantage.stream.next.is_after(join.front)
+                && vantage.repeats() < sender.stream.counters().repeats
+        };
+        if active < 2 || (has_arrived && self.on_route().count() == active && !self.active().any(owes_repeat))
+        {
             self.edit_extras(|extras| {
                 extras.join = None;
                 extras.links.iter_mut().for_each(|entry| entry.holds_flight = false);
