@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_export::TapHealth;
+use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::{HealthSample, Summary};
 
 use crate::measures::{Cells, count};
@@ -13,6 +15,8 @@ pub struct Feeds {
     taps: BTreeMap<String, Feed>,
     /// The time of the earliest sample of any tap.
     first_us: Option<u64>,
+    /// And of the latest within the range.
+    last_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -27,17 +31,24 @@ struct Feed {
 struct Total {
     latest: Option<u64>,
     gained: Option<u64>,
-    /// Its first sample was not zero, and how much of that came before the range is not known.
-    lacks_beginning: bool,
+    /// The latest was sampled so long before the range that a rise from it may lie outside.
+    is_stale: bool,
+    /// When it last fell, and from what.
+    fall: Option<(u64, u64)>,
+    /// How much of it belongs to the range is not known.
+    is_unknown: bool,
 }
 
 impl Feeds {
-    /// Starts from the totals of the latest minute before the range.
-    pub fn after(before: Option<&Summary>) -> Feeds {
+    /// Starts from the totals of the latest minute before the range, which starts at `start_us`.
+    pub fn after(before: Option<&Summary>, start_us: u64) -> Feeds {
         let mut feeds = Feeds::default();
         before.inspect(|before| feeds.add(before));
+        let is_stale = feeds.end_short_of(start_us);
+        feeds.last_us = None;
         for feed in feeds.taps.values_mut() {
-            let totals = feed.totals.map(|Total { latest, .. }| Total { latest, ..Total::default() });
+            let totals =
+                feed.totals.map(|Total { latest, .. }| Total { latest, is_stale, ..Total::default() });
             *feed = Feed { totals, ..Feed::default() };
         }
         feeds
@@ -48,6 +59,7 @@ impl Feeds {
         let rows = summary.tables.health.rows();
         let times_us = || rows.iter().flat_map(|(_, samples)| samples).map(|sample| sample.time_us);
         self.first_us = self.first_us.or_else(|| times_us().min());
+        self.last_us = self.last_us.max(times_us().max());
         // A retired tap has no samples, and is not new when it returns.
         for ((tap, _), _) in summary.tables.absences.rows().iter().filter(|(_, absence)| absence.retired) {
             self.taps.entry(name(*tap)).or_default();
@@ -63,6 +75,24 @@ impl Feeds {
         }
     }
 
+    /// Whether the samples cease too soon to give the totals at that time, as they do while the sink is away.
+    pub fn end_short_of(&self, time_us: u64) -> bool {
+        self.last_us.is_some_and(|last_us| last_us.saturating_add(TapHealth::REACH_US) < time_us)
+    }
+
+    /// For samples that end short of the range's end: keeps only the totals that `later`, a minute after the range,
+    /// shows unchanged.
+    pub fn confirm(&mut self, later: &Summary) {
+        let rows = later.tables.health.rows();
+        for (name, feed) in &mut self.taps {
+            let own = rows.iter().filter(|((tap, _), _)| later.names.get(*tap) == Some(name));
+            let next = own.flat_map(|(_, samples)| samples).min().map_or([None; 3], totals_of);
+            for (total, next) in feed.totals.iter_mut().zip(next) {
+                total.is_unknown |= next != total.latest;
+            }
+        }
+    }
+
     /// The taps that have a sample in the range.
     pub fn sampled(&self) -> impl Iterator<Item = &str> {
         self.taps.iter().filter(|(_, feed)| feed.is_sampled).map(|(name, _)| name.as_str())
@@ -70,8 +100,7 @@ impl Feeds {
 
     pub fn cells(&self, tap: &str) -> Cells {
         let feed = self.taps.get(tap).copied().unwrap_or_default();
-        let [gap_us, refused, dropped] =
-            feed.totals.map(|total| total.gained.filter(|_| !total.lacks_beginning));
+        let [gap_us, refused, dropped] = feed.totals.map(|total| total.gained.filter(|_| !total.is_unknown));
         let show =
             |value: Option<u64>, unit: u64| value.map_or(Value::Null, |value| count(value.div_ceil(unit)));
         vec![
@@ -87,16 +116,29 @@ impl Feed {
     fn add(&mut self, sample: &HealthSample) {
         self.is_sampled = true;
         self.max_lag_us = self.max_lag_us.max(sample.lag_us);
-        for (total, now) in self.totals.iter_mut().zip([Some(sample.gap_us), sample.refused, sample.dropped])
-        {
-            let Some(now) = now else { continue };
-            let previous = total.latest.replace(now);
-            // A total that fell has started again from zero.
-            let step = previous.map_or(0, |previous| now.checked_sub(previous).unwrap_or(now));
-            if step > 0 || !sample.is_opening() {
-                total.lacks_beginning |= previous.is_none() && now > 0;
-                total.gained = Some(total.gained.unwrap_or(0).saturating_add(step));
-            }
+        for (total, now) in self.totals.iter_mut().zip(totals_of(sample)) {
+            now.into_iter().for_each(|now| total.add(now, sample));
+        }
+    }
+}
+
+fn totals_of(sample: &HealthSample) -> [Option<u64>; 3] {
+    [Some(sample.gap_us), sample.refused, sample.dropped]
+}
+
+impl Total {
+    fn add(&mut self, now: u64, sample: &HealthSample) {
+        let (previous, was_stale) = (self.latest.replace(now), std::mem::take(&mut self.is_stale));
+        // A total that fell has started again from zero. But if it soon falls again or is back where it was, the
+        // samples are of two runs that had the same time, before and after `reset-time`.
+        let fell_from = previous.filter(|&previous| now < previous);
+        let recent_fall = self.fall.filter(|&(at_us, _)| sample.time_us < at_us + MINUTE_US);
+        self.is_unknown |= recent_fall.is_some_and(|(_, from)| from == now || fell_from.is_some());
+        self.fall = fell_from.map(|from| (sample.time_us, from)).or(recent_fall);
+        let step = previous.map_or(0, |previous| now.checked_sub(previous).unwrap_or(now));
+        if step > 0 || !sample.is_opening() {
+            self.is_unknown |= (previous.is_none() && now > 0) || (was_stale && step > 0);
+            self.gained = Some(self.gained.unwrap_or(0).saturating_add(step));
         }
     }
 }

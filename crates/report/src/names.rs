@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use crate::{Query, RecordFilter, ReportError, TimeRange, load};
 
 const NAMES_LISTED: usize = 8;
-const TAPS_ONLY: Wanted = Wanted { scope: Some(Scope::Tap), links: false, servers: false };
+const NAMES_ONLY: Wanted = Wanted { scope: Some(Scope::Site), links: false, servers: false };
 
 #[derive(Default)]
 struct Known {
@@ -24,7 +24,10 @@ impl Known {
     fn add(&mut self, summary: &Summary) {
         let name = |&id| summary.names.get(id).map(String::from);
         self.taps.extend(summary.sites.keys().filter_map(name));
-        self.sites.extend(summary.sites.values().filter_map(name).filter(|site| !site.is_empty()));
+        // A tap that changes its site is listed only with the later one.
+        let with_rows = summary.tables.aggregates(Scope::Site).rows().iter().map(|((site, _), _)| site);
+        self.sites
+            .extend(summary.sites.values().chain(with_rows).filter_map(name).filter(|site| !site.is_empty()));
         self.is_doubtful |= !summary.problems.is_empty();
     }
 
@@ -52,8 +55,8 @@ async fn check(sink: &Sink, time: TimeRange, taps: &[&str], site: Option<&str>) 
     if known.check(taps, site).is_ok() {
         return Ok(());
     }
-    load::latest_before(sink, u64::MAX, TAPS_ONLY).await?.iter().for_each(|latest| known.add(latest));
-    let mut minutes = pin!(load::each_minute(sink, time.minutes(), TAPS_ONLY));
+    load::latest_before(sink, u64::MAX, NAMES_ONLY).await?.iter().for_each(|latest| known.add(latest));
+    let mut minutes = pin!(load::each_minute(sink, time.minutes(), NAMES_ONLY));
     while known.check(taps, site).is_err()
         && let Some((_, summary)) = minutes.try_next().await?
     {

@@ -59,7 +59,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
         Kind::Taps => load::latest_before(sink, range.start, SMALLEST).await?,
         _ => None,
     };
-    let mut feeds = Feeds::after(before.as_ref());
+    let mut feeds = Feeds::after(before.as_ref(), range.start * MINUTE_US);
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
     let mut missing = MissingTaps::within(range.clone());
@@ -87,6 +87,14 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     let ((), found) = futures::try_join!(read, inspect(sink, range.clone(), Source::Summaries))?;
     if !ends_with_traffic {
         look_ahead(sink, range.end, &mut missing).await?;
+    }
+    // If nothing follows, the run is over, and so are its gaps and drops.
+    if range.end < u64::MAX
+        && feeds.end_short_of(range.end.saturating_mul(MINUTE_US))
+        && let Some((_, later)) =
+            std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?
+    {
+        feeds.confirm(&later);
     }
     finder.doubt(found.doubtful);
     if finder.has_spell_before(range.start) {

@@ -68,7 +68,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ensure!(difference.is_empty(), "{} and {other} hold different records", args.sink);
         printed?;
     } else if let Some(to) = args.extract {
-        let all = extract(&sink, sample, &Sink::open(&to)?).await?;
+        let target = Sink::open(&to)?;
+        // An extract has no summaries.
+        let is_in_use = !target.folders(crosstap_export::layout::SUMMARIES).await?.is_empty();
+        ensure!(!is_in_use, "{to} is the sink of a cluster or an analysis; extract into a place of its own");
+        let all = extract(&sink, sample, &target).await?;
         writeln!(out, "read {all}")?;
     }
     Ok(())

@@ -200,3 +200,16 @@ fn captures_that_stop_a_moment_apart_have_the_same_few_partial_records_in_a_clus
     assert!((1..records.len() / 2).contains(&partial), "{partial} of {}", records.len());
     crate::harness::assert_same_records(&cluster.join("records"), &analysed);
 }
+
+#[test]
+fn a_sample_is_not_extracted_into_a_sink_that_is_in_use() {
+    let dir = folder(&[("a.pcap", &capture(0, 10))]);
+    succeed(&mut analyze(&dir, "a.pcap --out sink"));
+    let extract = |to: &str| {
+        let mut command = crosstap(&format!("verify sink --sample 1 --extract {to}"));
+        command.current_dir(&dir);
+        command
+    };
+    fail_with(&mut extract("./sink"), "extract into a place of its own");
+    (0..2).for_each(|_| _ = succeed(&mut extract("sample")));
+}

@@ -61,6 +61,8 @@ pub struct TapHealth {
 impl TapHealth {
     /// How often the leader takes a sample.
     pub const INTERVAL_US: u64 = 10_000_000;
+    /// A sample this close before a minute stands for the totals that the minute began with.
+    pub const REACH_US: u64 = 2 * TapHealth::INTERVAL_US;
 }
 
 impl HealthSample {

@@ -29,8 +29,7 @@ impl Sample {
         }
         // With the totals that it began with, a minute needs no earlier one, which may be removed.
         let start_us = self.time_us - self.time_us % MINUTE_US;
-        let is_just_before =
-            (start_us.saturating_sub(2 * TapHealth::INTERVAL_US)..start_us).contains(&last.time_us);
+        let is_just_before = (start_us.saturating_sub(TapHealth::REACH_US)..start_us).contains(&last.time_us);
         let opening = is_just_before.then(|| last.edited(start_us, |tap| tap.lag_us = None));
         opening.into_iter().chain([self.clone()]).collect()
     }

@@ -30,6 +30,7 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
         ("08:00:50", 7, 3000),
         ("08:01:10", 17, 200),
         ("08:01:20", 2, 400),
+        ("08:01:50", 2, 0),
         ("08:02:00", 6, 0),
     ];
     for (number, (time, dropped, lag_ms)) in samples.into_iter().enumerate() {
@@ -87,7 +88,7 @@ async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
         }
     };
     let at = |time: &str| parse_time(&format!("2027-01-15 {time}")).unwrap();
-    let earlier = health_file("n1-1", at("08:00"), &[health("old", 10)]);
+    let earlier = health_file("n1-1", at("08:19:50"), &[health("old", 10)]);
     let later = health_file("n1-2", at("08:30"), &[health("new", 5), health("old", 13)]);
     fixture.publish(&[earlier, later]).await;
     let rows = fixture.report(Kind::Taps, &options("--from 2027-01-15T08:20")).await;
@@ -109,6 +110,47 @@ async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
     assert_eq!(gained_after("00:00:08", 500, Some(0)).await, json!([null, null]));
     assert_eq!(gained_after("00:00:18", 503, Some(0)).await, json!([null, null]));
     assert_eq!(gained_after("00:00:00", 499, None).await, json!([4, 4]), "the minute's opening sample");
+}
+
+/// A sink with one tap's totals at those times of day.
+async fn sampled(totals: &[(&str, u64)]) -> Fixture {
+    let fixture = Fixture::empty();
+    for &(time, total) in totals {
+        let (gap_us, dropped, lag_us) = (total * 1000, Some(total), Some(0));
+        let health = TapHealth { tap: "a".into(), gap_us, dropped, lag_us, ..TapHealth::default() };
+        let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
+        fixture.publish(&[health_file(&format!("n1-{time_us}"), time_us, &[health])]).await;
+    }
+    fixture
+}
+
+async fn dropped(fixture: &Fixture, from: &str, to: &str) -> Option<u64> {
+    let line = format!("--from 2027-01-15T{from} --to 2027-01-15T{to}");
+    let row = &fixture.report(Kind::Taps, &options(&line)).await[0];
+    assert_eq!(row["feed_gap_ms"], row["dropped"]);
+    row["dropped"].as_u64()
+}
+
+#[tokio::test]
+async fn what_was_gained_while_no_sample_reached_the_sink_is_booked_on_no_single_minute() {
+    let outage = sampled(&[("08:00:10", 0), ("08:00:20", 1), ("08:01:10", 17), ("08:01:50", 17)]).await;
+    assert_eq!(dropped(&outage, "08:00", "08:01").await, None);
+    assert_eq!(dropped(&outage, "08:01", "08:02").await, None);
+    assert_eq!(dropped(&outage, "08:00", "08:02").await, Some(17));
+    let harmless = sampled(&[("08:00:10", 0), ("08:00:20", 1), ("08:01:10", 1), ("08:01:20", 4)]).await;
+    assert_eq!(dropped(&harmless, "08:00", "08:01").await, Some(1));
+    assert_eq!(dropped(&harmless, "08:01", "08:02").await, Some(3));
+}
+
+#[tokio::test]
+async fn totals_of_two_runs_at_one_time_are_not_added_over_and_over() {
+    let times = ["08:00:01", "08:00:11", "08:00:15", "08:00:21", "08:00:25", "08:00:31"];
+    let over = async |totals: [u64; 6]| {
+        dropped(&sampled(&Vec::from_iter(times.into_iter().zip(totals))).await, "08:00", "08:01").await
+    };
+    assert_eq!(over([0, 10, 0, 10, 10, 10]).await, None);
+    assert_eq!(over([0, 10, 0, 12, 0, 14]).await, None);
+    assert_eq!(over([0, 10, 0, 2, 12, 14]).await, Some(24), "an agent that was restarted");
 }
 
 #[test]
@@ -155,4 +197,10 @@ async fn a_tap_that_changes_site_within_a_commit_keeps_its_connections() {
         .filter(|record| record.partial_scope() != Some(crosstap_record::PartialScope::OwnTaps))
         .count();
     assert_eq!(sites.iter().find(|row| row["site"] == "annex").unwrap()["connections"], whole);
+    let former = RecordMaker::new(3, TAPS).tap_names_and_sites().remove(0).1;
+    let at_former = moved.report(Kind::Handshakes, &options(&format!("--by site --site {former}"))).await;
+    assert_eq!(
+        at_former[0]["connections"],
+        sites.iter().find(|row| row["site"] == *former).unwrap()["connections"]
+    );
 }
