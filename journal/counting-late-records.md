@@ -99,3 +99,6 @@ It now takes the tap that ran latest (0759abb), and agrees with the sink.
 In seeds 3,000,829 and 3,501,316, a new cluster took in a few packets from a clock that was 2 minutes or 18 years behind. The check wanted a worst delay of that much, and `status` had 0.7 s less.
 Both were wrong: those records reached the sink a few seconds after the cluster's first packet. No deadline now begins before the node last saw a cluster that had never had a feed,
 and the check dates none before the traffic begins. A test demands that none of those records is late.
+
+## The taps say it themselves
+Most of the guessing above has since been [replaced](bugs/late-count-after-a-stall.md): a tap tells each node how long ago it sealed each batch. The least lag remains, for agents that are gone.

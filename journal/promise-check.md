@@ -6,7 +6,7 @@ and a harness that shares nothing with the fault test and is not in this reposit
 **On 855d8e4, 66 held, P15 and P22 are broken, and P68 is not checked at its size.** No run lost or doubled an acknowledged packet, or gave a whole record
 that differs from the fault-free one. Memory in the soak was [not quite flat](#the-soak).
 
-The case that broke P22 was [fixed afterwards](bugs/late-count-after-a-stall.md). A review of that fix found that P22 is still broken the other way: after a cut of a tap from all nodes, too few are counted.
+The case that broke P22 was [fixed afterwards](bugs/late-count-after-a-stall.md). A review of that fix found that P22 is still broken the other way: after a cut of a tap from all nodes, too few were counted. That is fixed too.
 The fix's author reran the harness.
 In those reruns `set-lag` again froze the agent at a batch's end, and showed 417 records 40 s late. The harness's short rerun, of four histories and four commands, passes at b578988.
 
@@ -128,9 +128,9 @@ They are for 855d8e4, unless a row names another commit.
 | 855d8e4 | 58 histories, 22 commands | P15, three times. The three below |
 | e1a8da4 | 5 histories, 4 commands | P22 again: 1,420 counted, none late |
 
-- `set-lag` once showed 375 records 41 s late, in three runs. The agent was frozen just as it had written a batch to its history, probably before it sent it, and then
-  the deadline had not begun. That is not proved. Three runs that freeze it in mid-batch had none late.
-- One of those three, with the leader killed, marked 243 records `tap_behind` that began after the stall. They were on time and complete. The cause was not traced.
+- `set-lag` once showed 375 records 41 s late, in three runs. That is the harness's reckoning. An agent writes a batch to its history before it seals it, and was frozen between the two.
+  An agent that is made to stop at that very write gives the same picture: one batch's records 40.5 s late by the history, and none by `status`.
+- One of three runs that freeze it in mid-batch, with the leader killed, marked 243 records `tap_behind` that began after the stall. That was [fixed afterwards](bugs/needless-tap-behind.md).
 
 - In one mix, a new node was started while a cut held up its `add-node` for 7 s. It exited as "not a member" just as the command succeeded. The manual says to add a node
   first. Nothing was lost or late.

@@ -1,30 +1,43 @@
-# `status` counted a tap's stall against the records after it
+# `status` could not tell a stalled tap from one that was cut off
 
-**How it showed.** In the [check of the promises](../promise-check.md), a tap stalled for 40 s under a `max-lag` of 1 m. `status` then had 320 to 1,619
-late records and a worst delay of 40 s. None was late, and the worst took 27 s.
+**Who found it.** The [check of the promises](../promise-check.md) found the stall, and an independent review of that fix the cut.
 
-**Cause.** A tap that comes back sends its slices at once, and a node can commit their records before its next review has noted the tap's progress.
-A deadline whose start was not noted is worked back from the capture time, as after a restart. So the whole stall counted.
+**How it showed.** With a `max-lag` of 1 m, a tap stalled for 40 s. `status` had 320 to 1,619 late records, and none was late. Release 0.3.0 cured that,
+and then counted 0 of 1,156 when the tap went on capturing through a cut of 42 s. It also counted [too many after a restart](w12-late-count.md) if a tap's lag had varied.
 
-**Wrong guesses.** That a coarse bucket of deadlines lay across the stall's start, and that the paused agent sent a stale reading of its clock. Printing
-each old deadline with its pass showed that it had none.
+**Cause.** A node guessed when a tap's watermark had passed a packet, from when it heard of that. A stall and a cut sound the same.
 
-**A first fix failed.** It took the deadline to be new if no shard was ahead of what the node had heard. Its unit test passed, and the real case did not:
-another node's commit can come before the next review too.
+**Failed attempts.** Each refined the guess. One took a deadline to be new if no shard was ahead of what the node had heard: its unit test passed, and the real case did not.
+0.3.0's dated it from the last review at which no shard was ahead, which is right for every stall and wrong for every cut. Wrong guesses on the way were a coarse bucket of deadlines
+across the stall's start, and a stale reading of the paused agent's clock.
 
-**Fix.** A deadline begins no earlier than one batch before the last review at which the node was listening, and no shard was ahead of the slowest tap.
-A node that restarted during the stall takes that tap's place from its shards: without that, 360 were still counted. The real case now gives 0 late, and a worst
-delay that equals the sink's, once without a restart and twice with one. 11,125 records that a long outage did make late are all counted. 900 new simulator seeds pass.
+**Which deadline is true.** The watermark of a tap that is cut off could be said to pass when it is heard. But then a cluster that is deaf for an hour has no late record,
+while one that is down for an hour has many. So it passes when the tap seals the batch, which is also what the tap's `--history` shows. Two things put that off or replace it, as before:
+a backlog on a narrow link, since the watermark itself then trails, and giving the tap up.
 
-**Still open: a cut looks like a stall.** An independent review dated deadlines by the taps' own histories. The counts were exact for stalls, also with a sink outage or all nodes
-down. But a tap that goes on capturing while it is cut from all nodes has its deadlines dated from when it is heard again:
+**Fix.** A live tap remembers when it sealed its batches, and each heartbeat tells the ages of those that the link has not been told of (`protocol/src/seals.rs`). A node keeps them for each tap,
+with the times of its give-ups (`node/lag/holds.rs`). A deadline begins when the last tap had passed or was given up on. Three rules of the guess are gone: 0.3.0's, the age
+of the newest watermark, and the time before a cluster's first feed.
 
-| | late | counted | late, and counted, before this fix |
-|---|--:|--:|---|
-| a cut of 42 s, with a `max-lag` of 1 m | 1,156 | 0 | 1,156 and 702; 1,164 and 0 |
-| a cut of 20 s and a sink outage | 3,055 | 1,701 | 2,994 and 1,958 |
+Three real nodes, 14 taps, a `max-lag` of 1 m unless it says otherwise, once each. "Late" is from the taps' histories and the sink's files.
 
-0209a84 also counted too few, and this fix seems to make it worse: what used to err towards late for a stall was right for a cut. It is kept, since no count was right before.
-The cure to try is the one for [W12](w12-late-count.md): taps tell when they sealed each batch. `a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes` is expected to fail.
+| | 0.3.0: late, counted | Now: late, counted | Worst delay: true, counted |
+|---|--:|--:|--:|
+| A cut of 42 s | 1,156, 0 | 1,156, 1,156 | 41.4 s, 41.4 s |
+| A cut of 20 s and a sink outage, default `max-lag` | 3,055, 1,701 | 3,107, 3,107 | 56.3 s, 56.1 s |
+| A stall that turns into a cut | 1,371, 0 | 1,371, 1,371 | 35.4 s, 35.4 s |
+| A stall, and all nodes down for 38 s | 3,161, 3,161 | 3,064, 3,064 | 61.7 s, 61.6 s |
+| A stall, and a restart of all nodes in it | 0, 0 | 0, 0 | 28.9 s, 28.8 s |
 
-**Tests.** `a_wait_is_not_counted_against_what_is_committed_before_the_taps_first_heartbeat`, and the one after it.
+**Mistakes in the fix, which tests caught.** A tap that is behind when its link fails is charged for the outage, so its watermark hid that time: a backlog now counts only for batches
+that were sealed while the link was up. And the least lag, which a commit stores, was taken only from what the node had heard since its start (seed 30).
+A node whose clock was wrong cut the batches back with the watermark, and so lost them (seed 3,000,125).
+
+**Cost.** The heartbeat changed; nothing that is stored did. A tap and each node keep up to 256 entries of 32 bytes for that tap, and merge the most alike beyond that.
+With a long `max-lag`, a cut of over 30 s now shows the late records that it always caused. So do agents that capture for long before their cluster first starts.
+
+**What is still a guess,** since nobody is left who knows. A node that has restarted dates by the least lag what a dead agent had sealed and a give-up that it did not see.
+It also leaves out an earlier backlog on a narrow link. These err towards late.
+
+**Tests.** In `node/lag/tests.rs`, `a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes` and those around it. In the simulator, `a_deadline_runs_while_a_capturing_tap_is_cut_off`
+and `a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline`. Random seeds now hold the count to the batch's end through cuts too. They date nothing before the first agents have started (seed 5,000,014).

@@ -27,7 +27,7 @@ The default `max-lag` ends the wait before the default deadline. An operator who
 | Analyse that batch without the silent taps, export what is due, and undo it | It needs a second copy of the shard's tables, and still misses what only those taps saw. |
 
 **Cost.** If a site is cut off between a batch and its commit, and is waited for longer than that, the records that end in that batch in its shards are late.
-They come when the wait ends, and `status` counts them. 0209a84 was late there too, with all records of the last 20 s.
+They come when the wait ends, and `status` counts them, [with those that end early in the cut](late-count-after-a-stall.md). 0209a84 was late there too, with all records of the last 20 s.
 
 **Tests,** in `tools/sim/src/waiting.rs`: `a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag`, `a_long_site_cut_costs_no_packet_within_a_long_max_lag`
 and `a_long_site_cut_keeps_the_deadline_with_the_default_max_lag`. The cost is shown by two that are expected to fail: `a_long_site_cut_keeps_the_deadline_with_a_long_max_lag` and

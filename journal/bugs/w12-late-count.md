@@ -39,9 +39,8 @@ heard late. But heartbeats say how old their watermark is, and the lag allows fo
 
 **Cost.** The count has less margin towards late. A batch that arrives within a few milliseconds of its deadline can fall on either side, as it can without a restart.
 
-**Still open: a lag that varies.** A commit stores only the least lag, and a heartbeat has only the age of the newest watermark. If a tap sent one batch later than the others while all nodes were down,
-the restarted nodes get the same state and heartbeats as if it had been punctual. They date that batch early by the difference, and may count it as late. To know better, taps would have to keep and send the time of
-every batch, and commits to store those of the open records.
+**A lag that varies** was still miscounted in 0.3.0: a batch that a tap sealed late while all nodes were down was dated as if it had been punctual.
+Taps now [tell when they sealed each batch](late-count-after-a-stall.md).
 
 **Tests.** In `crates/cluster/src/node/lag/tests.rs`, `a_restart_moves_no_deadline_of_steady_taps` is 250 ms off without the fix.
-`a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage` is an expected failure. `tools/sim/src/lateness.rs` holds the count against the sink.
+`a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage` was 1 s off. `tools/sim/src/lateness.rs` holds the count against the sink.

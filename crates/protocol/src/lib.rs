@@ -6,6 +6,7 @@ pub mod clock;
 pub mod credit;
 pub mod ids;
 pub mod messages;
+pub mod seals;
 pub mod spans;
 pub mod status;
 pub mod tap_buffer;

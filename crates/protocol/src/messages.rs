@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::ClockSample;
 use crate::ids::{CommitId, NodeId, ObjectId, ShardId};
+use crate::seals::Seal;
 use crate::spans::Spans;
 
 /// The longest frame from a tap. It is reached only by one shard's slice of over 10 M packets.
@@ -22,6 +23,7 @@ pub const MAX_MESSAGES_AHEAD: usize = 48;
 const MAX_TIME_US: u64 = u64::MAX / 1000;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "heartbeats are a large share of the messages")]
 pub enum ToNode {
     Hello(Hello),
     Heartbeat(Heartbeat),
@@ -43,8 +45,8 @@ pub struct Heartbeat {
     /// The capture time that the tap has sent, plus any backlog that the cluster has caused by withholding
     /// credit or moving a shard. A node measures the tap's lag by it.
     pub watermark_us: u64,
-    /// For how long the watermark has stood there, if it is all that the tap has captured.
-    pub watermark_age_us: u64,
+    /// A live tap's batches up to the watermark that this link has not been told of, in order.
+    pub seals: Vec<Seal>,
     /// Where the input ended, once it has.
     pub end: Option<FeedEnd>,
     pub counters: TapCounters,

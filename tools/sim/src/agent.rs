@@ -25,6 +25,7 @@ const RECONNECT_US: u64 = 200 * MILLISECOND;
 
 pub struct Agent {
     pub tap: usize,
+    pub started_us: u64,
     /// `None` once the agent has exited or was killed.
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.
@@ -97,6 +98,7 @@ impl World<'_> {
         }
         self.agents.push(Agent {
             tap,
+            started_us: self.now_us,
             buffer: Some(buffer),
             next_batch,
             clocks: self.agent_clocks(tap),

@@ -17,7 +17,12 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
     // With these faults every tap keeps time, so a deadline begins with the end of its last packet's step.
     let spares_taps =
         |kind| matches!(kind, Kill | SlowDisk | FullDisk | EmptyDisk | PowerCut | SinkOutage | Join | Drain);
-    let are_taps_spared = scenario.faults.iter().all(|fault| spares_taps(fault.kind));
+    // So it does if they are only out of reach, unless one is given up on.
+    let cuts_taps =
+        |kind| matches!(kind, Pause | Isolate | OneWay | CutFromTaps | CutFromOneTap | CutSite | CutTapsOff);
+    let mut kinds = scenario.faults.iter().map(|fault| fault.kind);
+    let are_taps_spared =
+        kinds.all(|kind| spares_taps(kind) || (cuts_taps(kind) && world.give_ups.is_empty()));
     if !(0..scenario.taps).all(|tap| scenario.is_live(tap)) {
         return Ok(());
     }
@@ -34,12 +39,15 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
         let orders = world.backdated_orders_us().filter(|us| !us.is_empty() && seen_us < us.start);
         absences.map(|gap| gap.span_us.end).chain(orders.map(|us| us.end)).fold(heard_us, u64::max)
     };
+    // The first agents start within a second of the traffic, and a wrong clock can stamp a packet before that.
+    let starts_us =
+        world.agents.iter().map(|agent| agent.started_us).filter(|&us| us <= TRAFFIC_STARTS_US + SECOND);
+    let fed_us = world.capture_time_us(starts_us.fold(TRAFFIC_STARTS_US, u64::max));
     let start_us = |seen_us| {
         // In a lull, a busy tap's watermark waits to see whether its mirror has gone dark.
         let held = world.agents.iter().flat_map(|agent| &agent.held_us);
         let released_us = held.filter(|(batch_us, _)| batch_us.contains(&seen_us)).map(|&(_, at_us)| at_us);
-        // A wrong clock can stamp a packet before there was any traffic.
-        released_us.fold(start_us(seen_us), u64::max).max(world.capture_time_us(TRAFFIC_STARTS_US))
+        released_us.fold(start_us(seen_us), u64::max).max(fed_us)
     };
     let error_us = 2 * HEARTBEAT_US + SECOND / 4;
     let least = expected(
@@ -262,6 +270,28 @@ mod tests {
         let max_lag = Some(MaxLag::Micros(60 * SECOND));
         scenario.changes.push((25 * SECOND, SettingsChange { max_lag, ..Default::default() }));
         assert!(late_records(&scenario, since_stall(20, 55)).0 > 100);
+    }
+
+    #[test]
+    fn a_deadline_runs_while_a_capturing_tap_is_cut_off() {
+        // With a sink outage, and with a restart of all nodes in the cut.
+        for more in [&[][..], &[(Kind::SinkOutage, 25, 40)], &[(Kind::PowerCut, 35, 3)]] {
+            for kind in [Kind::CutTapsOff, Kind::CutSite] {
+                let mut scenario = Scenario { sites: 3, ..scenario(&[&[(kind, 15, 42)], more].concat()) };
+                scenario.tuning.max_lag_us = 60 * SECOND;
+                assert!(late_records(&scenario, since_last_batch).0 > 100);
+            }
+        }
+    }
+
+    #[test]
+    fn a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline() {
+        for (at, length) in [(25, 3), (30, 25), (42, 20)] {
+            let faults = [(Kind::TapStall, 20, 21), (Kind::PowerCut, at, length), (Kind::SinkOutage, 22, 50)];
+            let mut scenario = scenario(&faults);
+            scenario.tuning.max_lag_us = 60 * SECOND;
+            assert!(late_records(&scenario, since_stall(20, 41)).0 > 100);
+        }
     }
 
     #[test]

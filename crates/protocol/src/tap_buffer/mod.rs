@@ -18,6 +18,7 @@ use crate::messages::{
     Credit, Data, FeedEnd, Heartbeat, Hello, MAX_FEED_FRAME_BYTES, MAX_MESSAGES_AHEAD, NodeAddress, ShardAck,
     SpoolState, TapCounters, ToNode, ToTap, Window,
 };
+use crate::seals::{Seal, Seals};
 use crate::spans::Spans;
 use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime, TRANSMIT_POLL_US};
 
@@ -84,9 +85,9 @@ pub struct TapBuffer {
     nodes: Vec<NodeAddress>,
     sessions: Vec<Option<NodeSession>>,
     backlogs: Vec<Backlog>,
-    /// The end of the last batch, and when that was pushed.
+    /// The end of the last batch.
     captured_us: u64,
-    pushed_at: SteadyTime,
+    seals: Seals,
     /// The quiet time before the feed's start.
     lead_in_us: Option<u64>,
     took_over: bool,
@@ -121,6 +122,8 @@ struct NodeSession {
     /// A heartbeat follows the batch's slices, since one ahead of them would show the watermark of the last batch.
     has_new_batch: bool,
     sent_messages: u64,
+    /// It has been told when the batches up to here were sealed.
+    told_us: u64,
     /// Where the node believes that the feed ends.
     until_us: Option<u64>,
 }
@@ -181,7 +184,7 @@ impl TapBuffer {
             backlogs: nodes.iter().map(|_| Backlog::default()).collect(),
             nodes,
             captured_us: 0,
-            pushed_at: SteadyTime::ZERO,
+            seals: Seals::default(),
             lead_in_us: None,
             took_over: false,
             settled_us: 0,
@@ -213,7 +216,7 @@ impl TapBuffer {
 
     pub fn push(&mut self, batch: Batch, now: SteadyTime) {
         assert!(batch.from_us == self.captured_us && batch.to_us > batch.from_us, "batches must tile time");
-        (self.captured_us, self.pushed_at) = (batch.to_us, now);
+        self.captured_us = batch.to_us;
         let step_start_us = self.step_of(batch.to_us - 1);
         if self.lead_in_us.is_none() {
             self.lead_in_us = Some(if batch.slices.is_empty() { batch.to_us } else { step_start_us });
@@ -243,6 +246,7 @@ impl TapBuffer {
             self.record_ack(ack);
         }
         if self.hello.live {
+            self.seals.add(Seal { ends_us: batch.to_us..=batch.to_us, age_us: 0 }, now);
             self.sessions.iter_mut().flatten().for_each(|session| session.has_new_batch = true);
         }
     }
@@ -257,6 +261,7 @@ impl TapBuffer {
             self.queues[shard].gaps = Spans::default();
         }
         self.backlogs.fill_with(Backlog::default);
+        self.seals = Seals::default();
         (self.captured_us, self.settled_us, self.lead_in_us) = (0, 0, None);
     }
 
@@ -437,7 +442,7 @@ impl TapBuffer {
 
     /// Unsent time counts towards the watermark only if the cluster caused the backlog. So a tap on too
     /// narrow a link shows as lagging, and one that the cluster held back does not.
-    fn heartbeat(&self, node: usize, now: SteadyTime) -> Option<Heartbeat> {
+    fn heartbeat(&mut self, node: usize, now: SteadyTime) -> Option<Heartbeat> {
         let session = self.sessions[node].as_ref()?;
         let backlog = &self.backlogs[node];
         // A new link that has yet to name its shards must not show the tap as having caught up.
@@ -446,9 +451,15 @@ impl TapBuffer {
         } else {
             backlog.own_us(session.sent_us(&self.queues, self.captured_us), self.captured_us)
         };
+        let watermark_us = if self.is_provisional { 0 } else { self.captured_us - own_us };
+        // A node ignores heartbeats until it has welcomed the feed, and takes only short frames.
+        let session = self.sessions[node].as_mut()?;
+        let until_us = if session.welcomed { watermark_us } else { 0 };
+        let seals = self.seals.between(session.told_us, until_us, now);
+        session.told_us = seals.last().map_or(session.told_us, |seal| *seal.ends_us.end());
         Some(Heartbeat {
-            watermark_us: if self.is_provisional { 0 } else { self.captured_us - own_us },
-            watermark_age_us: if own_us == 0 { now.saturating_since(self.pushed_at) } else { 0 },
+            watermark_us,
+            seals,
             end: self.end,
             counters: self.counters.clone(),
             spool: self.spool,

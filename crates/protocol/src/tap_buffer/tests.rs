@@ -399,3 +399,47 @@ fn shards_that_a_node_takes_over_are_not_held_up_by_later_ones_that_fill_its_win
     assign(buffer, 0..6);
     assert_eq!(sent_in_window(buffer, 0, 4), [0, 1, 2, 3]);
 }
+
+/// A node could otherwise commit records before it knows that their tap was stalled.
+#[test]
+fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_batches() {
+    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+    let node = NodeAddress { name: "n".into(), address: String::new() };
+    let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
+    let at = |second| SteadyTime::from_micros(second * SECOND);
+    let push = |buffer: &mut TapBuffer, step, second| {
+        let batch =
+            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices: Vec::new() };
+        buffer.push(batch, at(second));
+    };
+    let ages_s = |buffer: &mut TapBuffer, second| match buffer.poll_transmit(0, at(second)) {
+        Some(ToNode::Heartbeat(beat)) => {
+            beat.seals.iter().map(|seal| seal.age_us / SECOND).collect::<Vec<_>>()
+        }
+        other => panic!("{other:?}"),
+    };
+    push(&mut buffer, 0, 1);
+    push(&mut buffer, 1, 4);
+    for second in [10, 20] {
+        buffer.handle_connected(0);
+        assert_eq!(buffer.poll_transmit(0, at(second)), Some(ToNode::Hello(hello)));
+        assert!(ages_s(&mut buffer, second).is_empty());
+        buffer.handle_message(
+            0,
+            ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
+        );
+        assert_eq!(ages_s(&mut buffer, second), [second - 1, second - 4]);
+    }
+    let ack = ShardAck {
+        shard: ShardId(0),
+        assigned_version: 1,
+        committed_us: 2 * SECOND,
+        refused: Spans::default(),
+    };
+    buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
+    buffer.handle_message(0, credit(2 * SECOND, 0));
+    push(&mut buffer, 2, 24);
+    assert!(ages_s(&mut buffer, 24).is_empty(), "its watermark has yet to pass the batch");
+    assert!(matches!(buffer.poll_transmit(0, at(24)), Some(ToNode::Data(_))));
+    assert_eq!(ages_s(&mut buffer, 24), [0]);
+}

@@ -55,7 +55,7 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
 
 /// From those that were surely late to those that may have been.
 fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
-    let (starts, deadline) = (ClockStarts::new(evidence, excuses), evidence.deadline());
+    let (starts, deadline) = (ClockStarts::counted(evidence, excuses), evidence.deadline());
     // A start after a give-up is the latest that is allowed, and the cluster's own is earlier.
     let early_us = NODE_ERROR_US
         + if excuses.silences.iter().any(|one| one.may_be_given_up) { GIVE_UP_SLACK_US } else { 0 };

@@ -6,7 +6,7 @@ use crosstap_agent::history::Event;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::SECOND;
 
-use super::excuses::{Excuses, overlap};
+use super::excuses::{Excuses, Silence, overlap};
 use super::records::brief;
 use super::{Check, Recovery, Verdict, into_run, seconds};
 use crate::evidence::{Evidence, Note};
@@ -54,6 +54,15 @@ pub struct ClockStarts {
 
 impl ClockStarts {
     pub fn new(evidence: &Evidence, excuses: &Excuses) -> ClockStarts {
+        ClockStarts::with(evidence, excuses, |silence| silence.waited_us)
+    }
+
+    /// As `status` counts: a tap that is waited for has passed a batch once it has sealed it, heard or not.
+    pub fn counted(evidence: &Evidence, excuses: &Excuses) -> ClockStarts {
+        ClockStarts::with(evidence, excuses, |_| 0)
+    }
+
+    fn with(evidence: &Evidence, excuses: &Excuses, earliest_us: fn(&Silence) -> u64) -> ClockStarts {
         let mut passes_us = Vec::new();
         for agent in &evidence.agents {
             for event in &agent.events {
@@ -67,7 +76,7 @@ impl ClockStarts {
                     });
                     let pass_us = match silence {
                         Some(silence) if silence.waited_us < silence.span_us.end => silence.waited_us,
-                        Some(silence) => wall_us.max(silence.waited_us),
+                        Some(silence) => wall_us.max(earliest_us(silence)),
                         None => wall_us,
                     };
                     passes_us.push((from_us, pass_us));

@@ -4,6 +4,7 @@
 //! agent is gone. From then on it waits for none of the tap's time until the tap is back. A node only reports
 //! what it hears; the leader decides (`controller/tap_monitor.rs`).
 
+mod holds;
 #[cfg(test)]
 mod tests;
 mod transit;
@@ -19,10 +20,13 @@ use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_slice::Grid;
 use crosstap_timing::{HEARTBEAT_US, PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US, SILENT_US, SteadyTime};
+use holds::Holds;
 use transit::Transit;
 
 /// A review adds at most one pass, so these cover over an hour.
 const PASSES_KEPT: usize = 1 << 14;
+/// At how many of its open records' batches a commit looks for the least lag.
+const LAG_SAMPLES: u64 = 32;
 
 pub(super) struct LagTracker {
     pub max_lag_us: u64,
@@ -43,13 +47,9 @@ pub(super) struct LagTracker {
     /// Whether a shard had gone further than this node had heard at the last review. Other nodes then hear a tap
     /// that this one does not.
     is_outrun: bool,
-    /// The last review at which this node was listening and no shard was ahead of the slowest tap, with where that stood.
-    level: Option<Observation>,
     /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
-    /// what this node has not witnessed. It includes the age of replayed traffic, and is committed with each shard.
+    /// what no tap has told. It includes the age of replayed traffic, and is committed with each shard.
     least_lag_us: Option<u64>,
-    /// When this node last knew that no tap had ever been heard. No deadline began before that.
-    unfed_at: Option<SteadyTime>,
 }
 
 /// A capture time, and when this node learnt of it.
@@ -72,10 +72,6 @@ struct Pass {
     /// Whether the node was listening before this pass, and had no sign that others heard more. If not, earlier
     /// capture time may have been passed sooner than this.
     witnessed: bool,
-    /// How long before the observation the slowest tap got there.
-    unheard_us: u64,
-    /// The tracker's `level` before this pass.
-    level: Option<Observation>,
 }
 
 #[derive(Default)]
@@ -87,8 +83,9 @@ pub(super) struct TapLag {
     sending_at: SteadyTime,
     /// A live feed's watermark, and when it last moved.
     watermark: Option<Observation>,
-    /// How long the watermark had stood there when this node learnt of it.
-    unheard_us: u64,
+    holds: Holds,
+    /// Whether the cluster was going on without it at the last review.
+    is_given_up: bool,
     /// How long the last heartbeat waited for this node's pause to end. The tap may have gone on meanwhile.
     paused_us: u64,
     transit: Transit,
@@ -159,9 +156,7 @@ impl LagTracker {
             is_present_fresh: false,
             passes,
             is_outrun: false,
-            level: None,
             least_lag_us: None,
-            unfed_at: None,
         }
     }
 
@@ -177,22 +172,30 @@ impl LagTracker {
     pub fn sync(&mut self, cluster: &ClusterState, now: SteadyTime) {
         self.step_us = cluster.layout.step_us;
         self.taps.resize_with(cluster.taps.len(), TapLag::default);
+        let is_settled = self.is_settled(now);
         for (lag, tap) in self.taps.iter_mut().zip(cluster.taps.iter()) {
             if lag.declared_version != tap.declared_version {
                 *lag = TapLag { declared_version: tap.declared_version, heard_at: now, ..TapLag::default() };
             }
+            lag.holds.follow(cluster, tap, lag.is_given_up, is_settled, now);
         }
     }
 
-    pub fn handle_heartbeat(&mut self, cluster: &ClusterState, now: SteadyTime, tap: TapId, beat: Heartbeat) {
+    pub fn handle_heartbeat(
+        &mut self,
+        cluster: &ClusterState,
+        now: SteadyTime,
+        tap: TapId,
+        mut beat: Heartbeat,
+    ) {
         let is_live = cluster.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
         let lag = &mut self.taps[usize::from(tap)];
         let capture_us = beat.watermark_us;
         let transit_us = beat.clock.map_or(0, |sample| lag.transit.handle_sample(sample, now));
         if capture_us > 0 && lag.watermark.is_none_or(|known| known.capture_us != capture_us) {
             lag.watermark = is_live.then_some(Observation { capture_us, at: now });
-            lag.unheard_us = transit_us + beat.watermark_age_us;
         }
+        lag.holds.handle_heartbeat(cluster, &cluster.taps[usize::from(tap)], &mut beat, transit_us, now);
         lag.paused_us = if now < self.awake_since + SILENT_US { transit_us } else { 0 };
         (lag.last, lag.heard_at, lag.hung_up) = (Some(beat), now, false);
     }
@@ -203,6 +206,7 @@ impl LagTracker {
 
     pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId) {
         let lag = &mut self.taps[usize::from(tap)];
+        lag.holds.handle_closed();
         // A heartbeat that is read just after a pause may have waited in the socket for any length of time.
         lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE_US && lag.heard_at >= self.awake_since + SILENT_US;
     }
@@ -283,17 +287,30 @@ impl LagTracker {
         running.filter_map(|(lag, _)| lag.watermark_us())
     }
 
-    /// How much of a record's deadline had gone by at `at`. It runs from when the slowest live tap's
-    /// watermark passed `last_seen_us`, or that tap was given up on. Recorded traffic has none.
+    /// How long ago this node heard the slowest live tap's watermark pass `last_seen_us`, or that tap was given up on.
+    /// The time that the news took counts against no tap.
     pub fn delay_us(&self, last_seen_us: u64, at: SteadyTime) -> u64 {
         // A review may have come a heartbeat after the news.
         let sent_us = self.batch_end_us(last_seen_us).saturating_sub(HEARTBEAT_US).max(last_seen_us);
         self.delay_since_us(self.pass_after(last_seen_us), sent_us, at)
     }
 
+    /// How much of a record's deadline has gone by, for the decision to export it early. What this node has not witnessed
+    /// is worked back no further than the taps say, so that a stall is not taken for time that has been used up.
+    pub fn used_us(&self, last_seen_us: u64, now: SteadyTime) -> u64 {
+        let (index, delay_us) = (self.pass_after(last_seen_us), self.delay_us(last_seen_us, now));
+        let is_witnessed = index > 0 && self.passes.get(index).is_some_and(|pass| pass.witnessed);
+        // The search for what is due needs older times to be older, which those of an agent's first batch are not.
+        if is_witnessed || self.taps.iter().any(|lag| last_seen_us < lag.holds.began_us) {
+            delay_us
+        } else {
+            delay_us.min(self.released_since_us(last_seen_us, delay_us, now))
+        }
+    }
+
     /// The time from the pass at `index` until `at`. If nobody saw it come, it is worked back to `sent_us`.
     fn delay_since_us(&self, index: usize, sent_us: u64, at: SteadyTime) -> u64 {
-        let Some(Pass { observation, witnessed, .. }) = self.passes.get(index) else {
+        let Some(Pass { observation, witnessed }) = self.passes.get(index) else {
             // A shard has the packet, so it was passed, although this node has not heard that.
             let age_us = self.present_us(at).map_or(0, |present_us| present_us.saturating_sub(sent_us));
             return self.passes.back().map_or(age_us, |last| age_us.min(at - last.observation.at));
@@ -303,34 +320,35 @@ impl LagTracker {
         (at + earlier_us).saturating_since(observation.at)
     }
 
-    /// When a record's deadline began, by the wall clock. Unlike [`delay_us`](Self::delay_us) it includes the time
-    /// that the news took to reach this node, which counts against a record but not against a tap.
+    /// When a record's deadline began, by the wall clock: once every live tap's watermark had passed its last packet,
+    /// heard or not, or the cluster had gone on without that tap.
     pub fn start_us(&self, last_seen_us: u64, now: BothClocks) -> u64 {
-        let index = self.pass_after(last_seen_us);
-        let (pass, sent_us) = (self.passes.get(index), self.batch_end_us(last_seen_us) - 1);
-        let delay_us =
-            self.delay_since_us(index, sent_us, now.steady) + pass.map_or(0, |pass| pass.unheard_us);
-        let heard_us = now.wall_us.saturating_sub(delay_us);
-        let is_witnessed = index > 0 && pass.is_some_and(|pass| pass.witnessed);
-        let lag_us = self.least_lag_us.filter(|_| !is_witnessed);
-        let start_us = lag_us.map_or(heard_us, |lag_us| heard_us.min(sent_us.saturating_add(lag_us)));
-        // A tap that comes back sends its slices first, and shards can commit them before its heartbeat is read. If
-        // other nodes had heard it much sooner, they would have committed that sooner.
-        let (level, unheard_us) = pass.map_or((self.level, 0), |pass| (pass.level, pass.unheard_us));
-        let level = level.filter(|level| level.capture_us <= last_seen_us);
-        let longest_us = level.map(|level| now.steady - level.at + unheard_us + self.step_us + HEARTBEAT_US);
-        let start_us = longest_us.map_or(start_us, |us| start_us.max(now.wall_us.saturating_sub(us)));
-        // A new cluster can take in a few packets from a clock that is far behind.
-        self.unfed_at
-            .map_or(start_us, |unfed_at| start_us.max(now.wall_us.saturating_sub(now.steady - unfed_at)))
+        let end_us = self.batch_end_us(last_seen_us);
+        // An agent that is gone tells nothing to a node that has started since.
+        let usual_us =
+            self.least_lag_us.map(|lag_us| now.wall_us.saturating_sub(lag_us.saturating_add(end_us - 1)));
+        let heard_us = self.delay_since_us(self.pass_after(last_seen_us), end_us - 1, now.steady);
+        let guess_us = heard_us.max(usual_us.unwrap_or(0));
+        now.wall_us.saturating_sub(self.released_since_us(last_seen_us, guess_us, now.steady))
+    }
+
+    /// How long ago the last tap ceased to hold up `seen_us`.
+    fn released_since_us(&self, seen_us: u64, guess_us: u64, now: SteadyTime) -> u64 {
+        let end_us = self.batch_end_us(seen_us);
+        let ages_us =
+            self.taps.iter().filter_map(|lag| lag.holds.released_since_us(seen_us, end_us, guess_us, now));
+        ages_us.min().unwrap_or(guess_us)
     }
 
     /// Brings the least lag up to date for a commit whose open records are from `oldest_us` on, and returns it.
     pub fn renew_least_lag(&mut self, oldest_us: u64, now: BothClocks) -> Option<u64> {
-        let lags_us = self.passes.range(self.pass_after(oldest_us)..).map(|pass| {
-            let seen_us = pass.observation.capture_us - 1;
-            self.start_us(seen_us, now).saturating_sub(seen_us)
-        });
+        let passed_us = self.passes.back().map_or(0, |pass| pass.observation.capture_us);
+        let stride_us =
+            (passed_us.saturating_sub(oldest_us) / LAG_SAMPLES + 1).next_multiple_of(self.step_us);
+        let ends_us = std::iter::successors(Some(passed_us), |end_us| end_us.checked_sub(stride_us));
+        let lags_us = ends_us
+            .take_while(|&end_us| end_us > oldest_us)
+            .map(|end_us| self.start_us(end_us - 1, now).saturating_sub(end_us - 1));
         self.least_lag_us = lags_us.min().or(self.least_lag_us);
         self.least_lag_us
     }
@@ -363,8 +381,6 @@ impl LagTracker {
     pub fn review(&mut self, cluster: &ClusterState, now: SteadyTime, in_touch: bool) -> Vec<LagReport> {
         if !in_touch {
             self.out_of_touch_at = now;
-        } else if cluster.taps.iter().all(|tap| tap.incarnation == 0) {
-            self.unfed_at = Some(now);
         }
         let (lowest_us, highest_us) = (cluster.lowest_position_us(), cluster.highest_position_us());
         let open: Vec<_> = (0..self.taps.len()).filter(|&id| !cluster.taps[id].is_over(lowest_us)).collect();
@@ -404,41 +420,15 @@ impl LagTracker {
         let was_outrun = std::mem::replace(&mut self.is_outrun, capture_us < position_us);
         if capture_us > self.passes.back().map_or(0, |pass| pass.observation.capture_us) {
             let observation = Observation { capture_us, at: now };
-            let (witnessed, unheard_us) =
-                (self.is_settled(now) && !was_outrun, self.unheard_us(slowest_us, present, now));
+            let witnessed = self.is_settled(now) && !was_outrun;
             // Heartbeats that waited for this node showed the taps further behind than they were.
             let is_stale = |pass: &mut Pass| {
                 !witnessed && !pass.witnessed && pass.observation.advanced_to(now) < capture_us
             };
             while self.passes.pop_back_if(is_stale).is_some() {}
-            self.passes.push_back(Pass { observation, witnessed, unheard_us, level: self.level });
+            self.passes.push_back(Pass { observation, witnessed });
             self.passes.drain(..self.passes.len().saturating_sub(PASSES_KEPT));
         }
-        // A node that started during a wait knows where the tap stands only from its shards.
-        let taps = self.taps.iter().zip(cluster.taps.iter());
-        let stands_us =
-            taps.filter_map(|(lag, tap)| Some(lag.reach_us(tap)?.max(lag.awaited_from_us.unwrap_or(0))));
-        let capture_us = stands_us.min().unwrap_or(capture_us);
-        if self.is_settled(now) && capture_us >= position_us {
-            self.level = Some(Observation { capture_us, at: now });
-        }
-    }
-
-    /// How long ago the last tap reached `slowest_us`. Once all have ended, it is by how much the present is
-    /// behind the one that ran latest.
-    fn unheard_us(&self, slowest_us: Option<u64>, present: Observation, now: SteadyTime) -> u64 {
-        let heard = self.taps.iter().filter_map(|lag| Some((lag.watermark?, lag.unheard_us)));
-        let unheard_us = match slowest_us {
-            Some(slowest_us) => {
-                let slowest = heard.filter(|(watermark, _)| watermark.capture_us == slowest_us);
-                slowest.map(|(watermark, unheard_us)| now - watermark.at + unheard_us).min()
-            }
-            None => heard
-                .map(|(watermark, unheard_us)| watermark.advanced_to(now) + unheard_us)
-                .min()
-                .map(|reached_us| reached_us.saturating_sub(present.advanced_to(now))),
-        };
-        unheard_us.unwrap_or(0)
     }
 
     fn report(&mut self, tap: &Tap, id: usize, position_us: u64, now: SteadyTime) -> Option<LagReport> {
@@ -455,9 +445,9 @@ impl LagTracker {
             if lag.is_back(present_us, now, self.step_us, self.max_lag_us) {
                 lag.recovered_from_us = tap.given_up_us;
             }
-            let is_given_up = tap.given_up_us > lag.recovered_from_us.max(tap.recovered_from_us)
+            lag.is_given_up = tap.given_up_us > lag.recovered_from_us.max(tap.recovered_from_us)
                 && tap.is_given_up(lag.watermark_us(), position_us);
-            let is_overdue = if is_given_up {
+            let is_overdue = if lag.is_given_up {
                 is_away || (is_far_behind && now >= self.awake_since + RECONNECT_US)
             } else {
                 // When a partition heals, a leader may be found before the taps have their links again.

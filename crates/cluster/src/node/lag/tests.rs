@@ -2,6 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::state::TapChange;
+use crosstap_protocol::seals::Seal;
 use crosstap_timing::{DEFAULT_BATCH_US, HEARTBEAT_US, MILLISECOND, SECOND, SteadyTime};
 
 const MAX_LAG_US: u64 = 30 * SECOND;
@@ -14,6 +15,14 @@ struct Listener {
     lags: LagTracker,
     now: SteadyTime,
     in_touch: bool,
+    /// Whether the last tap goes on capturing while it is silent.
+    is_cut: bool,
+    /// The ends of the batches that each tap has yet to tell of, and when it sealed them.
+    untold: [Vec<(u64, SteadyTime)>; 3],
+}
+
+fn seal(end_us: u64, age_us: u64) -> Seal {
+    Seal { ends_us: end_us..=end_us, age_us }
 }
 
 impl Listener {
@@ -23,7 +32,8 @@ impl Listener {
         cluster.layout.step_us = HEARTBEAT_US;
         let mut lags = LagTracker::new(MAX_LAG_US);
         lags.sync(&cluster, SteadyTime::ZERO);
-        let mut listener = Listener { cluster, lags, now: SteadyTime::ZERO, in_touch: true };
+        let (now, untold) = Default::default();
+        let mut listener = Listener { cluster, lags, now, in_touch: true, is_cut: false, untold };
         assert_eq!(listener.listen(10, Some(0)), None);
         listener
     }
@@ -34,9 +44,14 @@ impl Listener {
         for _ in 0..seconds * SECOND / HEARTBEAT_US {
             self.now += HEARTBEAT_US;
             for (tap, late) in [(0, Some(0)), (1, Some(0)), (2, late)] {
-                let Some(late) = late else { continue };
-                let beat =
-                    Heartbeat { watermark_us: self.present_us() - late * SECOND, ..Default::default() };
+                let watermark_us = self.present_us() - late.unwrap_or(0) * SECOND;
+                let untold = &mut self.untold[usize::from(tap)];
+                untold.extend((late.is_some() || self.is_cut).then_some((watermark_us, self.now)));
+                if late.is_none() {
+                    continue;
+                }
+                let seals = untold.drain(..).map(|(end_us, at)| seal(end_us, self.now - at)).collect();
+                let beat = Heartbeat { watermark_us, seals, ..Default::default() };
                 self.lags.handle_heartbeat(&self.cluster, self.now, tap, beat);
             }
             reports = self.lags.review(&self.cluster, self.now, self.in_touch);
@@ -51,6 +66,32 @@ impl Listener {
 
     fn give_up(&mut self) {
         self.cluster.change_tap_now(2, TapChange::GiveUp { before_us: self.present_us() });
+        self.lags.sync(&self.cluster, self.now);
+    }
+
+    /// One heartbeat of the last tap, with no review after it.
+    fn hear(&mut self, watermark_us: u64, seals: Vec<Seal>) {
+        self.lags.handle_heartbeat(
+            &self.cluster,
+            self.now,
+            2,
+            Heartbeat { watermark_us, seals, ..Default::default() },
+        );
+    }
+
+    /// The running taps tell the new process of all their batches. The last has yet to seal one.
+    fn restart(&mut self) {
+        self.lags = LagTracker::new(MAX_LAG_US);
+        self.lags.wake(self.now);
+        self.lags.sync(&self.cluster, self.now);
+        let past = (HEARTBEAT_US..=self.now.as_micros()).step_by(HEARTBEAT_US as usize);
+        self.untold[..2].fill(past.map(|us| (OFFSET_US + us, SteadyTime::from_micros(us))).collect());
+    }
+
+    /// How much of the deadline of a packet has gone by, as `status` counts it.
+    fn counted_us(&self, seen_us: u64) -> u64 {
+        let now = BothClocks { steady: self.now, wall_us: self.present_us() };
+        now.wall_us - self.lags.start_us(seen_us, now)
     }
 
     fn present_us(&self) -> u64 {
@@ -248,10 +289,12 @@ fn early_after_restart_ms(lag_us: fn(u64) -> u64, seen_s: u64) -> i64 {
         lags.inherit_least_lag(least_lag_us);
         for now_us in (from_s * SECOND..until_s * SECOND).step_by(HEARTBEAT_US as usize) {
             let ends_us = (0..now_us).step_by(DEFAULT_BATCH_US as usize);
-            let end_us = ends_us.filter(|&end_us| sent_us(end_us) <= now_us).max().unwrap();
-            let (watermark_us, watermark_age_us) = (OFFSET_US + end_us, now_us - sent_us(end_us));
+            let sent = ends_us.filter(|&end_us| sent_us(end_us) <= now_us);
+            let seals: Vec<_> =
+                sent.map(|end_us| seal(OFFSET_US + end_us, now_us - sent_us(end_us))).collect();
+            let watermark_us = *seals.last().unwrap().ends_us.end();
             for tap in 0..3 {
-                let beat = Heartbeat { watermark_us, watermark_age_us, ..Default::default() };
+                let beat = Heartbeat { watermark_us, seals: seals.clone(), ..Default::default() };
                 lags.handle_heartbeat(&cluster, clocks(now_us).steady, tap, beat);
             }
             lags.review(&cluster, clocks(now_us).steady, true);
@@ -272,54 +315,41 @@ fn a_restart_moves_no_deadline_of_steady_taps() {
     }
 }
 
-/// No node heard that batch being sent, and a tap tells only the age of its newest watermark.
 #[test]
-#[should_panic(expected = "dated 1000 ms early")]
 fn a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage() {
     let early_ms = early_after_restart_ms(|end_s| if end_s == 24 { SECOND } else { 0 }, 23);
     assert!(early_ms == 0, "dated {early_ms} ms early");
 }
 
 #[test]
-fn a_wait_is_not_counted_against_what_is_committed_before_the_taps_first_heartbeat() {
+fn a_stall_is_not_counted_against_what_is_committed_before_the_tap_tells_of_its_batches() {
     let mut node = Listener::new();
-    let seen_us = node.present_us() + SECOND;
-    let delay_us = |node: &Listener| {
-        let now = BothClocks { steady: node.now, wall_us: node.present_us() };
-        now.wall_us - node.lags.start_us(seen_us, now)
-    };
+    let stand_us = node.present_us();
     node.listen(25, None);
-    assert!(delay_us(&node) < SECOND);
-    node.cluster.shards = ClusterState::sample(&[node.present_us(); 2]).shards;
-    node.listen(1, None);
-    assert!((SECOND..2 * SECOND).contains(&delay_us(&node)));
-    // The time counts from when others committed it, however much later this node hears the tap.
-    node.listen(10, None);
-    node.listen(1, Some(0));
-    assert!((12 * SECOND..13 * SECOND).contains(&delay_us(&node)));
+    node.hear(stand_us, Vec::new());
+    assert_eq!(node.counted_us(stand_us + SECOND), 0);
+    // The time counts from the end of the stall, however much later this node hears of that.
+    node.listen(12, None);
+    node.hear(stand_us + 25 * SECOND, vec![seal(stand_us + 25 * SECOND, 12 * SECOND)]);
+    assert_eq!(node.counted_us(stand_us + SECOND), 12 * SECOND);
 }
 
 #[test]
-fn nor_is_a_wait_that_a_restarted_node_knows_only_from_its_shards() {
+fn nor_is_a_stall_in_which_the_node_restarted() {
     let mut node = Listener::new();
     let stand_us = node.present_us();
     node.cluster.shards = ClusterState::sample(&[stand_us; 2]).shards;
     node.listen(10, None);
-    node.lags = LagTracker::new(MAX_LAG_US);
-    node.lags.wake(node.now);
-    node.lags.sync(&node.cluster, node.now);
-    node.lags.resume_wait(node.now, 2, stand_us..node.present_us());
+    node.restart();
     node.listen(15, None);
-    let now = BothClocks { steady: node.now, wall_us: node.present_us() };
-    assert!(now.wall_us - node.lags.start_us(stand_us + SECOND, now) < SECOND);
-    assert!(now.wall_us - node.lags.start_us(stand_us - SECOND, now) > 25 * SECOND);
+    assert!(node.counted_us(stand_us - SECOND) > 25 * SECOND);
+    node.hear(stand_us, vec![seal(stand_us, 25 * SECOND)]);
+    assert_eq!([stand_us - SECOND, stand_us + SECOND].map(|us| node.counted_us(us)), [25 * SECOND, 0]);
 }
 
-/// The tap's first heartbeat after the cut tells only the age of its newest watermark, just as after a stall.
 #[test]
-#[should_panic(expected = "the time of the cut is not counted")]
 fn a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes() {
-    let mut node = Listener::new();
+    let mut node = Listener { is_cut: true, ..Listener::new() };
     let seen_us = node.present_us() + SECOND;
     node.listen(20, None);
     node.listen(1, Some(0));
@@ -328,4 +358,57 @@ fn a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes() {
         now.wall_us - node.lags.start_us(seen_us, now) > 19 * SECOND,
         "the time of the cut is not counted"
     );
+}
+
+#[test]
+fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restarted_in_it() {
+    let mut node = Listener::new();
+    let stand_us = node.present_us();
+    node.cluster.shards = ClusterState::sample(&[stand_us; 2]).shards;
+    node.listen(20, None);
+    node.restart();
+    node.listen(20, None);
+    node.hear(stand_us, vec![seal(stand_us, 40 * SECOND)]);
+    node.listen(1, Some(0));
+    assert!(node.lags.delay_us(stand_us + 10 * SECOND, node.now) > 30 * SECOND, "it has witnessed the end");
+    assert!(node.lags.used_us(stand_us + 10 * SECOND, node.now) < SECOND);
+}
+
+#[test]
+fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_not() {
+    let mut node = Listener::new();
+    let stand_us = node.present_us();
+    node.lags.inherit_least_lag(Some(0));
+    node.listen(31, None);
+    for _ in 0..5 {
+        node.give_up();
+        node.listen(2, None);
+    }
+    // The tap's return changes nothing.
+    node.listen(1, Some(0));
+    let counted_s = [-1, 1, 30, 35]
+        .map(|s| node.counted_us(stand_us.wrapping_add_signed(s * SECOND as i64) - 1) / SECOND);
+    assert_eq!(counted_s, [43, 11, 11, 7]);
+}
+
+#[test]
+fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_restarted() {
+    let mut node = Listener::new();
+    let stand_us = node.present_us();
+    node.cluster.shards = ClusterState::sample(&[stand_us; 2]).shards;
+    node.listen(20, None);
+    Arc::make_mut(&mut node.cluster.taps)[2].incarnation = 2;
+    node.restart();
+    node.listen(1, Some(0));
+    assert_eq!([stand_us - SECOND - 1, stand_us + SECOND].map(|us| node.counted_us(us) / SECOND), [22, 0]);
+}
+
+#[test]
+fn on_a_narrow_link_a_deadline_waits_for_the_watermark() {
+    let mut node = Listener::new();
+    let end_us = node.present_us() + SECOND;
+    node.listen(9, None);
+    node.hear(end_us - SECOND, Vec::new());
+    node.hear(end_us, vec![seal(end_us, 8 * SECOND)]);
+    assert_eq!(node.counted_us(end_us - 1), 0);
 }
