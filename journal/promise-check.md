@@ -155,4 +155,4 @@ Records were late only in sink outages (1,468 and 931, by up to 3.8 s). The figu
 | the agent of 2 taps, MiB resident | 59 | 58 | 58 | 58 | 54 | 54 |
 
 The nodes' sums level off once `resume-window` has passed, and the agents' threads and descriptors never change. **The larger agent's memory does not level off**: at fe9b77f too
-it grew, from 155 to 175 MiB. It also holds the traffic generator, and the cause was not traced. One node's descriptors crept up in each soak, and at fe9b77f its memory, from 37 to 45 MiB.
+it grew, from 155 to 175 MiB. It also holds the traffic generator, which was [one cause](bugs/growth-in-soaks.md). One node's descriptors crept up in each soak, and at fe9b77f its memory, from 37 to 45 MiB.

@@ -26,6 +26,8 @@ One node with `--memory 128MiB`, two workers and 192 shards took `replay --gener
 | 0.3.0 | **162 MiB** | 51,834,810 |
 | with windows | 98 MiB | the same |
 
+Three such nodes took a SYN burst of 124 M packets, and one was killed. The other two peaked at 143 and 129 MiB before, and at 125 and 123 with windows. Every packet was counted.
+
 With every window forced to 0 bytes, which lets one shard through at a time, and to 3,000, 300 seeds of the simulator's six families pass each.
 
 ## What lost

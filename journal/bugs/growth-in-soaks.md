@@ -1,0 +1,30 @@
+# Descriptors and an agent's memory grew in soaks (the memory is still open)
+
+**Seen.** In two [soaks of the check of the promises](../promise-check.md#the-soak), one node's descriptors crept from 58 to 78, and an agent that generated 12 taps' traffic grew by 20 MiB.
+
+## Descriptors
+**Cause.** Raft's pool keeps up to four idle links to each node, and noticed that one was closed only when it called that node again. A retired node is never called, so its sockets stayed in `CLOSE-WAIT`.
+
+**Fix.** Whenever the pool keeps a link, it drops the idle ones that have ended. In a soak with the fix, none of 58 listings had such a socket.
+A node's count still moves between 53 and 71.
+
+## The agent
+**One cause.** The generator kept every chunk that its largest burst had needed. Alone, over the same 30 minutes of traffic, its heap grew from 56 to 78 MiB. It now keeps a bounded number, and stays between 44 and 50.
+
+**The wrong guess** was that this explained it all. These are medians of five minutes, in MiB resident, from two soaks with faults on three cores that other work shared:
+
+| | 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+|---|--:|--:|--:|--:|--:|--:|
+| 12 taps, with the fixed generator | 146 | 149 | 156 | 158 | 160 | 172 |
+| 12 taps that read pipes, with no generator | 187 | 193 | 202 | 205 | 210 | 215 |
+| 2 taps, in the first of those soaks | 60 | 60 | 57 | 56 | 56 | 62 |
+| a node that was never restarted, in the same | 38 | 41 | 42 | 42 | 43 | 44 |
+
+Two runs without faults point to the allocator's keeping what bursts have used, and to no leak:
+
+- Built with the C library's allocator, an agent of 14 taps had 75 MiB in use at the start of 400 s, 94 in a burst and 75 at the end, while its resident memory rose from 112 to 153.
+- With batches and commits of 40 ms and light traffic, 250 s have the steps of over three hours. The agent went from 47 to 51 MiB and each node from 10 or 11 to 12, nearly all in the first half.
+
+Neither excludes a leak that needs faults. Where the growth ends was not measured, and no test shows it.
+
+**Tests.** `a_pool_closes_its_link_to_a_node_that_has_left` in `crates/net`, and `a_calendar_does_not_keep_the_memory_of_its_largest_burst` in `tools/traffic`.
