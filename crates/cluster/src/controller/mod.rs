@@ -26,6 +26,7 @@ use tap_monitor::{TapFindings, TapMonitor};
 
 use crate::settings::Tuning;
 use crate::state::{ClusterState, Command};
+use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::Report;
 use crosstap_timing::{
@@ -134,14 +135,15 @@ impl Controller {
         let timeout_us = self.failure_timeout_us;
         let report_of = |node| Some((node, self.nodes.get(&node)?.fresh_report(now, timeout_us)?));
         let reports: Vec<_> = cluster.nodes().filter_map(|(node, _)| report_of(node)).collect();
-        let TapFindings { give_ups, cut_off } = self.tap_monitor.review(cluster, &reports, timeout_us, now);
+        let findings = self.tap_monitor.review(cluster, &reports, timeout_us, now);
+        let TapFindings { give_ups, cut_off, excuses } = findings;
         let mut commands = Vec::new();
         if !give_ups.is_empty() && now >= self.next_give_up {
             self.next_give_up = now + HEARTBEAT_US;
             commands.push(Command::Taps { seen_version: cluster.version, changes: give_ups });
         }
 
-        let mut health = self.assess(cluster, &cut_off, now - leading_since, now);
+        let mut health = self.assess(cluster, &cut_off, &excuses, now - leading_since, now);
         let silent = self.silent_nodes(cluster, now);
         let defers = self.leadership.defers_to(self.better_leader(cluster, &silent, now), now);
         // When this node stops getting reports, some are overdue a moment before the voters' are.
@@ -218,6 +220,7 @@ impl Controller {
         &mut self,
         cluster: &ClusterState,
         cut_off: &BTreeSet<NodeId>,
+        excuses: &BTreeSet<TapId>,
         leading_for_us: u64,
         now: SteadyTime,
     ) -> Vec<Health> {
@@ -235,7 +238,7 @@ impl Controller {
         let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
         // Nodes that go by the clock commit up to an interval apart.
         let limit_us = stall_us.max(2 * self.commit_interval_us);
-        let stuck = self.progress.review(cluster, report_of, limit_us, now);
+        let stuck = self.progress.review(cluster, report_of, excuses, limit_us, now);
 
         let mut health = vec![Health::Gone; cluster.members.len()];
         let (mut failing, mut crashing) = (Vec::new(), Vec::new());
@@ -245,6 +248,7 @@ impl Controller {
             let was_owner_in =
                 std::mem::replace(&mut monitor.owner_in, (counts[index] > 0).then_some(member.epoch));
             if counts[index] == 0 && was_owner_in.is_some_and(|epoch| epoch != member.epoch) {
+                monitor.handle_takeover(now);
                 // No symptom shows sooner than this, so a node that fails until then had failed before.
                 if now >= self.cool_down.end {
                     self.cool_down.start = now + self.failure_timeout_us + CUT_OFF_US;

@@ -8,6 +8,11 @@ use crosstap_timing::{
 
 /// A node keeps its shards through a restart only if it had run for this long since the one before.
 const STAYS_UP_US: u64 = 10 * SECOND;
+/// A node that fails only while it has shards looks well without them. So each time that it loses them again within
+/// `RELAPSE_US`, its probation is this many times as long, up to a limit.
+const PROBATION_FACTOR: u64 = 4;
+const MAX_PROBATION_US: u64 = 120 * SECOND;
+const RELAPSE_US: u64 = 600 * SECOND;
 
 #[derive(Default)]
 pub struct NodeMonitor {
@@ -25,6 +30,8 @@ pub struct NodeMonitor {
     cut_off_since: Option<SteadyTime>,
     out_of_date_since: Option<SteadyTime>,
     stable_from: SteadyTime,
+    /// When its present process last lost its shards, and the probation that this has earned it.
+    last_failure: Option<(SteadyTime, u64)>,
     /// When its present process first reported, unless that is the first that this node has heard.
     restarted_at: Option<SteadyTime>,
     /// Whether that was soon after the restart before.
@@ -75,6 +82,10 @@ impl NodeMonitor {
         if self.last_report.as_ref().is_some_and(|last| last.report.process != report.process) {
             self.restarted_again = self.is_newly_restarted(now);
             self.restarted_at = Some(now);
+            // An operator who has mended the node need not wait.
+            if self.last_failure.take().is_some() {
+                self.stable_from = self.stable_from.min(now + STALLED_PROBATION_US);
+            }
         }
         self.last_report = Some(LastReport { at: now, report });
     }
@@ -107,6 +118,18 @@ impl NodeMonitor {
             .map(|last_report| &last_report.report)
     }
 
+    /// It was fenced, and its shards have gone to others.
+    pub fn handle_takeover(&mut self, now: SteadyTime) {
+        let earlier_us = self.earned_probation_us(now);
+        let probation_us = earlier_us.map_or(PROBATION_US, |us| MAX_PROBATION_US.min(us * PROBATION_FACTOR));
+        self.last_failure = Some((now, probation_us));
+        self.stable_from = self.stable_from.max(now + probation_us);
+    }
+
+    fn earned_probation_us(&self, now: SteadyTime) -> Option<u64> {
+        self.last_failure.filter(|&(at, _)| now < at + RELAPSE_US).map(|(_, probation_us)| probation_us)
+    }
+
     pub fn forget_symptoms(&mut self) {
         (self.cut_off_since, self.out_of_date_since) = (None, None);
     }
@@ -137,7 +160,8 @@ impl NodeMonitor {
             Health::Stable
         };
         if health < Health::Healthy {
-            let probation_us = if stalled { STALLED_PROBATION_US } else { PROBATION_US };
+            let least_us = if stalled { STALLED_PROBATION_US } else { PROBATION_US };
+            let probation_us = least_us.max(self.earned_probation_us(now).unwrap_or(0));
             self.stable_from = self.stable_from.max(now + probation_us);
         }
         Diagnosis { health, failing: stays_cut_off || stalled, crashing }
@@ -165,6 +189,27 @@ mod tests {
         let (old, new) = (|second| (second, 1, Some(3)), |second| (second, 2, Some(5)));
         assert_eq!(after(&[old(1), new(30), old(31), new(31), old(32)]), (2, false));
         assert_eq!(after(&[new(30), old(31), (32, 3, None), old(32)]), (3, false));
+    }
+
+    /// The node is fenced at `second`, and `process` is well a second later. Gives its probation in seconds.
+    fn probation_s(monitor: &mut NodeMonitor, second: u64, process: u64) -> u64 {
+        let at = |after_s| SteadyTime::from_micros((second + after_s) * SECOND);
+        let symptoms =
+            |gone| Symptoms { gone, booted: true, cut_off: false, out_of_date: false, slow: false };
+        monitor.handle_takeover(at(0));
+        monitor.diagnose(symptoms(true), at(0));
+        monitor.handle_report(Report { process, ..Report::default() }, None, at(1));
+        (1..)
+            .find(|&after_s| monitor.diagnose(symptoms(false), at(after_s)).health == Health::Stable)
+            .unwrap()
+    }
+
+    #[test]
+    fn probation_grows_while_failures_recur() {
+        let monitor = &mut NodeMonitor::default();
+        let seconds = [10, 20, 40, 100, 300, 900, 910];
+        assert_eq!(seconds.map(|second| probation_s(monitor, second, 1)), [3, 12, 48, 120, 120, 3, 12]);
+        assert_eq!([930, 970].map(|second| probation_s(monitor, second, 2)), [31, 3], "after a restart");
     }
 
     #[test]

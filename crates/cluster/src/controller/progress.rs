@@ -4,10 +4,11 @@
 //! afresh. A tap that most nodes wait for, and overload that they share, hold the typical position back too. A full
 //! outbox and a shard with no copy left are no node's fault.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::node::census::Census;
 use crate::state::ClusterState;
+use crosstap_packet::TapId;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Report;
 use crosstap_timing::SteadyTime;
@@ -31,10 +32,12 @@ struct Standstill {
 
 impl Progress {
     /// The nodes whose slowest shard has stood still for `limit_us`, plus an allowance for their shards' size.
+    /// `excuses` are the taps whose silence is not the fault of a node that misses them.
     pub fn review<'a>(
         &mut self,
         cluster: &'a ClusterState,
         report_of: impl Fn(NodeId) -> Option<&'a Report>,
+        excuses: &BTreeSet<TapId>,
         limit_us: u64,
         now: SteadyTime,
     ) -> Vec<NodeId> {
@@ -57,7 +60,7 @@ impl Progress {
             };
             // A loss starts the clock afresh so early that a shard has time to load once it is abandoned.
             let is_excused = report_of(node)
-                .is_some_and(|report| waits_for_others(cluster, report, position_us))
+                .is_some_and(|report| waits_for_others(cluster, report, excuses, position_us))
                 || (now - standstill.since > limit_us / 4 && are_lost());
             (!is_excused).then_some((node, standstill))
         };
@@ -72,9 +75,13 @@ impl Progress {
 }
 
 /// A shard that has moved lacks what a silent tap had sent to its last owner, though other shards may have that time.
-/// Whether the node alone misses the tap is for `tap_monitor.rs` to say.
-fn waits_for_others(cluster: &ClusterState, report: &Report, position_us: u64) -> bool {
-    let silent = report.lags.iter().filter(|lag| lag.silent_us > 0);
+fn waits_for_others(
+    cluster: &ClusterState,
+    report: &Report,
+    excuses: &BTreeSet<TapId>,
+    position_us: u64,
+) -> bool {
+    let silent = report.lags.iter().filter(|lag| lag.silent_us > 0 && excuses.contains(&lag.tap));
     let mut taps = silent.filter_map(|lag| cluster.taps.get(usize::from(lag.tap)));
     report.awaits_sink || taps.any(|tap| !tap.is_over(position_us) && tap.given_up_us <= position_us)
 }

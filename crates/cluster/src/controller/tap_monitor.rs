@@ -26,6 +26,8 @@ pub struct TapMonitor {
     /// The taps that a few owners missed at the last review, with those owners. Other nodes do not count, since
     /// one that rejoins misses taps until they reach it.
     missed: BTreeSet<(TapId, NodeId)>,
+    /// When each node was last among those.
+    missed_at: BTreeMap<NodeId, SteadyTime>,
     last_stutter: Option<SteadyTime>,
     stutters_until: SteadyTime,
     /// Each reported tap's incarnation, and until when reports may still be about the feed before.
@@ -35,6 +37,8 @@ pub struct TapMonitor {
 pub struct TapFindings {
     pub give_ups: Vec<(TapId, TapChange)>,
     pub cut_off: BTreeSet<NodeId>,
+    /// The taps whose silence is no single node's fault: most nodes miss them, or most have lately missed some tap.
+    pub excuses: BTreeSet<TapId>,
 }
 
 impl TapMonitor {
@@ -88,6 +92,13 @@ impl TapMonitor {
                 silent.for_each(|(node, lag)| silences_us.entry(*node).or_default().push(lag.silent_us));
             }
         }
+        self.missed_at.extend(self.missed.iter().map(|&(_, node)| (node, now)));
+        self.missed_at.retain(|_, missed_at| now < *missed_at + STUTTER_MEMORY_US);
+        let most_miss_taps = is_most(reports.keys().filter(|node| self.missed_at.contains_key(node)).count());
+        let is_away = |tap| self.silent_at.get(tap).is_some_and(|&silent_at| now < silent_at + RECONNECT_US);
+        let mut excuses: BTreeSet<_> =
+            by_tap.keys().filter(|tap| most_miss_taps || is_away(*tap)).copied().collect();
+
         let limit_us = failure_timeout_us + if now < self.stutters_until { STUTTER_US } else { 0 };
         let running = cluster.taps.iter().filter(|tap| tap.until_us.is_none()).count();
         silences_us.retain(|_, silences_us| {
@@ -100,6 +111,7 @@ impl TapMonitor {
         // shards, and one owner's vote is enough to give a tap up.
         let owners_stay = is_most(cut_off.len());
         cut_off.retain(|node| !(owners_stay && owns_shards(node)));
+        excuses.extend(by_tap.keys().filter(|_| owners_stay));
 
         let give_ups = by_tap.iter().filter_map(|(&tap, lags)| {
             let incarnation = cluster.taps.get(usize::from(tap))?.incarnation;
@@ -119,7 +131,7 @@ impl TapMonitor {
             (has_votes && before_us > cluster.taps[usize::from(tap)].given_up_us)
                 .then_some((tap, TapChange::GiveUp { before_us }))
         });
-        TapFindings { give_ups: give_ups.collect(), cut_off }
+        TapFindings { give_ups: give_ups.collect(), cut_off, excuses }
     }
 }
 
@@ -155,7 +167,7 @@ mod tests {
             ..Report::default()
         });
         let reports: Vec<_> = NodeId::all().zip(&reports).collect();
-        let TapFindings { give_ups, cut_off } =
+        let TapFindings { give_ups, cut_off, .. } =
             tap_monitor.review(&cluster, &reports, SECOND, SteadyTime::from_micros(second * SECOND));
         (!give_ups.is_empty(), cut_off.into_iter().map(|node| node.0).collect())
     }

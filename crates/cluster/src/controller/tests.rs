@@ -169,10 +169,31 @@ fn a_node_whose_shard_stands_still_is_fenced_only_if_most_others_go_on_and_it_co
     assert_eq!(fenced(2, 30, &|_| ()), [(0, 17), (1, 17)].into());
     assert_eq!(fenced(3, 30, &|_| ()), [].into());
     assert_eq!(fenced(1, 14, &|_| ()), [].into());
-    let silent = LagReport { tap: 0, silent_us: SECOND, hung_up: false, give_up_us: 0 };
-    assert_eq!(fenced(1, 30, &|report| report.lags.push(silent)), [].into());
     assert_eq!(fenced(1, 30, &|report| report.awaits_sink = true), [].into());
     assert_eq!(fenced(1, 30, &|report| report.undecodable_shards.push(ShardId(0))), [].into());
+}
+
+#[test]
+fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_taps() {
+    // Node 0 stands still from 10 s on. `misses` says whether a node has missed the tap for a moment.
+    let fenced = |misses: fn(u16, u64) -> bool| {
+        let outcome = play(5, |now_us, node, cluster, report| {
+            let until_s = if node.0 == 0 { 10 } else { 30 };
+            commit(cluster, node, (now_us / (2 * SECOND) * 2).min(until_s) * SECOND);
+            let silent = LagReport { tap: 0, silent_us: SECOND, hung_up: false, give_up_us: 0 };
+            report.lags.extend(misses(node.0, now_us / SECOND).then_some(silent));
+            true
+        });
+        outcome.fenced
+    };
+    assert_eq!(fenced(|_, _| true), [].into(), "the tap is away");
+    assert_eq!(
+        fenced(|node, second| node == 0 || u64::from(node) == second % 5),
+        [].into(),
+        "all links are full"
+    );
+    assert_eq!(fenced(|node, _| node == 0), [(0, 17)].into());
+    assert_eq!(fenced(|node, second| node == 0 && second % 2 == 0), [(0, 17)].into());
 }
 
 #[test]
