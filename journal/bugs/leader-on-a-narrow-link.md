@@ -13,7 +13,10 @@ elections for 4 s, since its longer log would win. The limit doubles each time, 
 
 **A first attempt** watched one entry at a time, with a limit of 2 s. It acted up to 12 s late, and the next leader then waited 10 s to fence the
 node: the commits that had waited for a leader passed for overload. Records took up to 40 s. A finished commit now counts only from the present
-leader's start.
+leader's start. With a limit of 1.5 s, the worst delay was 29 to 34 s on a very busy machine.
+
+**Result.** With 1 s, three nodes, and the leader's uplink at 300 kbit/s for 40 s, three runs had no late or partial record among 12,555.
+Their worst delays were 23.8, 26.8 and 25.6 s. Until the leader steps down, proposals that are repeated every 500 ms still pile up in its log. That was left as it is.
 
 **Cost.** A needless change of leader is possible where commits take over a second. Not measured.
 
