@@ -15,6 +15,7 @@ use crosstap_slice::{Sharding, StepRoom};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
+use crate::busy_mark::BusyMark;
 use crate::history::{Event, History};
 use crate::link::NodeSession;
 use crate::shared::{PendingWrites, Shared, State};
@@ -131,6 +132,8 @@ impl Agent {
 struct Supervisor<'a> {
     shared: &'a Shared,
     spool: Spool,
+    /// Only a live tap with a spool has one.
+    busy_mark: Option<BusyMark>,
     /// Whether a new agent could send the slices again that have no ack, so that they need no spool.
     is_resumable: bool,
 }
@@ -138,7 +141,10 @@ struct Supervisor<'a> {
 impl<'a> Supervisor<'a> {
     fn new(shared: &'a Shared, options: &Options, is_resumable: bool) -> Supervisor<'a> {
         let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step_us, options.spool_bytes);
-        Supervisor { shared, spool, is_resumable }
+        let has_mark = shared.hello.live && options.spool_bytes > 0;
+        let busy_mark = has_mark.then(|| BusyMark::new(&options.spool_dir, &shared.name));
+        shared.state.lock().buffer.was_busy = busy_mark.as_ref().is_some_and(BusyMark::is_set);
+        Supervisor { shared, spool, busy_mark, is_resumable }
     }
 
     /// Returns once the tap is over. In every round it passes the number of known nodes to `start_links`.
@@ -183,6 +189,11 @@ impl<'a> Supervisor<'a> {
         if let Some(history) = &self.shared.history {
             history.append(pending_writes.acks);
         }
+        if let Some((mark, is_busy)) = self.busy_mark.as_mut().zip(pending_writes.is_busy)
+            && mark.is_due()
+        {
+            mark.write(is_busy);
+        }
         self.spool.keep(pending_writes.lost);
         self.spool.review(pending_writes.overflow)
     }
@@ -198,6 +209,9 @@ impl<'a> Supervisor<'a> {
         self.write(state.take_pending_writes());
         while !state.spool_queue.is_empty() {
             self.write(state.take_pending_writes());
+        }
+        if let Some((mark, is_busy)) = self.busy_mark.as_mut().zip(state.is_busy) {
+            mark.write(is_busy);
         }
         let spooled_lost = self.spool.packets;
         if !self.is_resumable {

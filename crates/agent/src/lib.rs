@@ -5,6 +5,7 @@
 //! [`Fleet`] runs any number of taps in one process.
 
 mod agent;
+mod busy_mark;
 mod fleet;
 pub mod history;
 mod link;

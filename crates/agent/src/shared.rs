@@ -41,6 +41,8 @@ pub struct State {
     pub other_addresses: BTreeMap<String, String>,
     /// Why the latest attempt to reach a node failed.
     pub connect_error: Option<String>,
+    /// Whether a silence of the capture would be a gap. `None` if the source does not watch for darkness.
+    pub is_busy: Option<bool>,
     /// The source is to stop.
     pub closing: bool,
     /// How the source ended, once it has.
@@ -60,6 +62,7 @@ pub struct State {
 impl State {
     pub fn take_pending_writes(&mut self) -> PendingWrites {
         PendingWrites {
+            is_busy: self.is_busy,
             acks: std::mem::take(&mut self.acks),
             lost: self.spool_queue.take_write(),
             overflow: self.spool_queue.take_overflow(),
@@ -69,6 +72,7 @@ impl State {
 
 /// What the supervisor writes in one round.
 pub struct PendingWrites {
+    pub is_busy: Option<bool>,
     pub acks: Vec<Event>,
     /// Refused and dropped slices.
     pub lost: Vec<(Place, Slice)>,
@@ -118,6 +122,7 @@ impl Shared {
             incompatible_nodes: BTreeSet::new(),
             other_addresses: BTreeMap::new(),
             connect_error: None,
+            is_busy: None,
             closing: false,
             source_end: None,
             finished: false,

@@ -121,6 +121,8 @@ pub enum ToTap {
     /// The feed is registered. Sent again when its end is committed, or the nodes or `max-lag` change.
     Welcome {
         took_over: bool,
+        /// Whether the node last heard from an earlier agent that the tap was dark.
+        was_dark: bool,
         /// Where the feed ends, as far as the cluster state knows.
         until_us: Option<u64>,
         nodes: Vec<NodeAddress>,

@@ -1,7 +1,7 @@
 //! Sources that follow the wall clock: interfaces, and pipes from capture tools.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crosstap_capture::{DropReport, Interface, InterfaceOptions, Round};
 use crosstap_clock::wall_us;
@@ -15,6 +15,8 @@ use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress};
 use super::recording::Capture;
 use crate::shared::{Delivery, Shared};
 
+/// A new agent of a tap that was busy logs that it is dark after this long without a frame.
+const FIRST_FRAME_WAIT: Duration = Duration::from_secs(3);
 const PIPE_ROUND: Duration = Duration::from_millis(20);
 
 /// A [`ClockGuard`] with real clocks, which delivers to the tap's buffer.
@@ -29,10 +31,14 @@ struct LiveFeed {
     said_cluster_is_ahead: bool,
     /// Whether its pipe had regular frames, and has been waited for in vain.
     is_overdue: bool,
+    /// Whether it is a pipe with regular frames.
+    is_regular: bool,
+    began: Instant,
 }
 
 impl LiveFeed {
     fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: u64) -> LiveFeed {
+        shared.state.lock().buffer.first_frame_us = u64::MAX;
         let clocks = shared.start_guessing();
         let mut guard =
             ClockGuard::new(slicing.sharding.clone(), slicing.step_us, slicing.max_skew_us, clocks, began_us);
@@ -45,6 +51,8 @@ impl LiveFeed {
             search: TcpSearch::default(),
             said_cluster_is_ahead: false,
             is_overdue: false,
+            is_regular: false,
+            began: Instant::now(),
         };
         feed.report_skew(None);
         feed
@@ -148,8 +156,16 @@ impl LiveFeed {
     }
 
     fn report_darkness(&mut self) {
-        let (is_dark, tap) = (self.guard.is_dark() || self.is_overdue, &self.shared.name);
-        let was_dark = std::mem::replace(&mut self.shared.state.lock().buffer.is_dark, is_dark);
+        let (is_busy, tap) = (self.guard.is_busy() || self.is_regular, &self.shared.name);
+        let mut state = self.shared.state.lock();
+        state.buffer.first_frame_us = self.guard.first_frame_us().unwrap_or(u64::MAX);
+        let awaits_frame = state.buffer.awaits_first_frame();
+        state.is_busy = Some(is_busy || awaits_frame);
+        let is_dark = self.guard.is_dark()
+            || self.is_overdue
+            || (awaits_frame && self.began.elapsed() > FIRST_FRAME_WAIT);
+        let was_dark = std::mem::replace(&mut state.buffer.is_dark, is_dark);
+        drop(state);
         match (was_dark, is_dark) {
             (false, true) if self.is_overdue => {
                 tracing::warn!(tap, "its pipe had regular frames, and now gives none; is its capture stuck?");
@@ -171,7 +187,8 @@ impl LiveFeed {
                 time_us
             }
         };
-        self.is_overdue = matches!(progress, Progress::Overdue(_)) && pace.is_regular();
+        self.is_regular = pace.is_regular();
+        self.is_overdue = self.is_regular && matches!(progress, Progress::Overdue(_));
         self.holdback.handle_time(now_us);
         self.advance(time_us);
     }

@@ -84,13 +84,8 @@ fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
     }
 }
 
-#[test]
-fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know() {
-    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
-    wait_past_lead_in(&mut rig);
+/// 250 SYNs in 5 s.
+fn write_busy_traffic(pipe: &mut impl Write) {
     // The frames follow the clock, but are stamped evenly, so that a pause of this thread does not show.
     let began_us = wall_us();
     for number in 0..250 {
@@ -98,6 +93,16 @@ fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know
         thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
         pipe.write_all(&pcap_syn(time_us, number)).unwrap();
     }
+}
+
+#[test]
+fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    wait_past_lead_in(&mut rig);
+    write_busy_traffic(&mut pipe);
     let is = |state| move |status: &Status| status.taps[0].state == state;
     rig.cluster.wait_for("miss the tap", LIMIT, is(TapState::Missing)).unwrap();
     let mut records = rig.wait_for_export(250);
@@ -106,6 +111,35 @@ fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know
     // The last 100 would have been open for another packet when the darkness began.
     assert!(!has_gap[100..130].contains(&true) && !has_gap[150..].contains(&false), "{has_gap:?}");
 
+    pipe.write_all(&pcap_syn(wall_us(), 255)).unwrap();
+    rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
+}
+
+#[test]
+fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    // Returns the tap's state once the new agent has passed some time.
+    let start = |rig: &mut Rig, spool: &str| {
+        let command = format!("tap --name a --read - --live --spool {spool}");
+        let mut tap = Job::start(rig.command(&command).stdin(Stdio::piped()));
+        let (mut pipe, later_us) = (tap.process.take_stdin().unwrap(), wall_us() + 1_000_000);
+        pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+        let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);
+        (tap, pipe, rig.cluster.wait_for("hear the agent", LIMIT, goes_on).unwrap().taps[0].state)
+    };
+    let is = |state| move |status: &Status| status.taps[0].state == state;
+    let (mut first, mut pipe, _) = start(&mut rig, "spool");
+    write_busy_traffic(&mut pipe);
+    rig.cluster.wait_for("miss the tap", LIMIT, is(TapState::Missing)).unwrap();
+    first.terminate();
+    first.succeeds();
+    rig.cluster.nodes[0].kill().unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    let (mut second, _pipe, state) = start(&mut rig, "spool");
+    assert_eq!(state, TapState::Missing, "the agent's host remembers");
+    second.process.kill().unwrap();
+    let (_third, mut pipe, state) = start(&mut rig, "elsewhere");
+    assert_eq!(state, TapState::Missing, "the node remembers");
     pipe.write_all(&pcap_syn(wall_us(), 255)).unwrap();
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }

@@ -22,6 +22,8 @@ const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
 #[derive(Default)]
 pub(super) struct TapSessions {
     sessions: BTreeMap<LinkId, TapSession>,
+    /// The taps whose last heartbeat said that they were dark, each with the incarnation that sent it.
+    dark: BTreeMap<TapId, u32>,
     /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
     max_lag_us: u64,
@@ -62,6 +64,7 @@ struct Review<'a> {
     shards: &'a Shards,
     grant: Grant<'a>,
     leads: bool,
+    dark: &'a BTreeMap<TapId, u32>,
     nodes: &'a [NodeAddress],
     max_lag_us: u64,
     /// Whether either of those has changed.
@@ -138,6 +141,13 @@ impl TapSessions {
     pub fn handle_heartbeat(&mut self, link: LinkId, beat: &Heartbeat) {
         if let Some(session) = self.sessions.get_mut(&link) {
             (session.end, session.watermark_us) = (beat.end, beat.watermark_us);
+            if let Some(RegisteredFeed { tap, incarnation }) = session.registered {
+                if beat.is_dark {
+                    self.dark.insert(tap, incarnation);
+                } else {
+                    self.dark.remove(&tap);
+                }
+            }
         }
     }
 
@@ -151,8 +161,16 @@ impl TapSessions {
             self.nodes = nodes().map(|(n, a)| NodeAddress { name: n.clone(), address: a.clone() }).collect();
         }
         let has_news = std::mem::replace(&mut self.max_lag_us, max_lag_us) != max_lag_us || nodes_changed;
-        let mut review =
-            Review { shards, grant, leads, nodes: &self.nodes, max_lag_us, has_news, changes: Vec::new() };
+        let mut review = Review {
+            shards,
+            grant,
+            leads,
+            dark: &self.dark,
+            nodes: &self.nodes,
+            max_lag_us,
+            has_news,
+            changes: Vec::new(),
+        };
         self.sessions.retain(|&id, session| session.review(cx, id, &mut review));
         if !review.changes.is_empty() {
             cx.emit(Output::Propose(Command::Taps {
@@ -237,6 +255,7 @@ impl TapSession {
         if std::mem::replace(&mut self.told_until_us, until_us) != until_us || is_new || review.has_news {
             let message = ToTap::Welcome {
                 took_over,
+                was_dark: review.dark.get(&tap_id).is_some_and(|&dark| dark < tap.incarnation),
                 until_us,
                 nodes: review.nodes.to_vec(),
                 max_lag_us: review.max_lag_us,

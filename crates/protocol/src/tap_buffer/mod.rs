@@ -102,6 +102,11 @@ pub struct TapBuffer {
     pub spool: SpoolState,
     /// Likewise.
     pub is_dark: bool,
+    /// Whether the agent before this one left the tap busy or dark, so that the time until the first frame is a gap.
+    /// The driver may know that at the start, and so may a node.
+    pub was_busy: bool,
+    /// A driver that watches for darkness keeps this up to date before it pushes. It is `u64::MAX` until a frame comes.
+    pub first_frame_us: u64,
     /// While the driver keeps this set, no node learns of any batch, so that [`start_over`](Self::start_over) can
     /// take them back.
     pub is_provisional: bool,
@@ -195,6 +200,8 @@ impl TapBuffer {
             counters: TapCounters::default(),
             spool: SpoolState::default(),
             is_dark: false,
+            was_busy: false,
+            first_frame_us: 0,
             is_provisional: false,
             acks: VecDeque::new(),
         }
@@ -220,6 +227,8 @@ impl TapBuffer {
         let step_start_us = self.step_of(batch.to_us - 1);
         if self.lead_in_us.is_none() {
             self.lead_in_us = Some(if batch.slices.is_empty() { batch.to_us } else { step_start_us });
+            self.mark_takeover();
+        } else if self.was_busy && batch.from_us < self.first_frame_us {
             self.mark_takeover();
         }
         if batch.lossy {
@@ -325,6 +334,11 @@ impl TapBuffer {
         self.sessions.iter().flatten().any(|session| session.welcomed)
     }
 
+    /// Whether the tap [`was_busy`](Self::was_busy), and has shown this agent no frame.
+    pub fn awaits_first_frame(&self) -> bool {
+        self.was_busy && self.first_frame_us == u64::MAX
+    }
+
     /// Why the cluster has turned this agent away, if it has.
     pub fn rejection(&self) -> Option<&str> {
         self.rejection.as_deref()
@@ -354,15 +368,16 @@ impl TapBuffer {
     pub fn handle_message(&mut self, node: usize, message: ToTap) {
         let Some(session) = &mut self.sessions[node] else { return };
         match message {
-            ToTap::Welcome { took_over, until_us, nodes, max_lag_us } => {
+            ToTap::Welcome { took_over, was_dark, until_us, nodes, max_lag_us } => {
                 self.capacity.outlast(max_lag_us);
                 // The node has ignored the heartbeats so far, and needs one to date what follows.
                 (session.welcomed, session.next_heartbeat, session.has_new_batch) =
                     (true, SteadyTime::ZERO, false);
                 session.until_us = until_us;
                 self.committed_end_us = self.committed_end_us.max(until_us);
-                if took_over && !self.took_over {
-                    self.took_over = true;
+                let was_busy = took_over && (self.was_busy || was_dark);
+                if (took_over, was_busy) != (self.took_over, self.was_busy) {
+                    (self.took_over, self.was_busy) = (took_over, was_busy);
                     self.mark_takeover();
                 }
                 nodes.into_iter().for_each(|address| self.learn(address));
@@ -463,7 +478,7 @@ impl TapBuffer {
             end: self.end,
             counters: self.counters.clone(),
             spool: self.spool,
-            is_dark: self.is_dark,
+            is_dark: self.is_dark || self.awaits_first_frame(),
             clock: None,
         })
     }
@@ -531,10 +546,12 @@ impl TapBuffer {
     }
 
     /// Declares a gap before this feed's start if it replaces one that broke off, since packets in between
-    /// were not captured.
+    /// were not captured. On a tap that was busy it lasts until the first frame.
     fn mark_takeover(&mut self) {
         if let Some(lead_in_us) = self.lead_in_us.filter(|_| self.took_over) {
-            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..lead_in_us));
+            let dark_us = if self.was_busy { self.first_frame_us.min(self.captured_us) } else { 0 };
+            let until_us = Grid::new(self.hello.step_us).ceil(dark_us).max(lead_in_us);
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..until_us));
         }
     }
 

@@ -26,7 +26,13 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
     buffer.handle_connected(0);
     buffer.handle_message(
         0,
-        ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
+        ToTap::Welcome {
+            took_over: false,
+            was_dark: false,
+            until_us: None,
+            nodes: Vec::new(),
+            max_lag_us: 0,
+        },
     );
     let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 0, refused: Spans::default() };
     buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
@@ -55,7 +61,13 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
         for max_lag_us in max_lags_s.iter().map(|max_lag_s| max_lag_s * SECOND) {
             buffer.handle_message(
                 0,
-                ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us },
+                ToTap::Welcome {
+                    took_over: false,
+                    was_dark: false,
+                    until_us: None,
+                    nodes: Vec::new(),
+                    max_lag_us,
+                },
             );
         }
         buffer.room_bytes() / (6_250_000 * 12)
@@ -75,7 +87,13 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
     buffer.handle_connected(0);
     buffer.handle_message(
         0,
-        ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
+        ToTap::Welcome {
+            took_over: false,
+            was_dark: false,
+            until_us: None,
+            nodes: Vec::new(),
+            max_lag_us: 0,
+        },
     );
     let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 0, refused: Spans::default() };
     buffer.handle_message(0, ToTap::ShardAcks(vec![ack]));
@@ -107,7 +125,13 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
         buffer.handle_connected(0);
         buffer.handle_message(
             0,
-            ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
+            ToTap::Welcome {
+                took_over: false,
+                was_dark: false,
+                until_us: None,
+                nodes: Vec::new(),
+                max_lag_us: 0,
+            },
         );
         let ack = |shard| ShardAck {
             shard: ShardId(shard),
@@ -131,7 +155,7 @@ fn tap(live: bool) -> TapBuffer {
 }
 
 fn welcome(took_over: bool) -> ToTap {
-    ToTap::Welcome { took_over, until_us: None, nodes: Vec::new(), max_lag_us: 0 }
+    ToTap::Welcome { took_over, was_dark: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 }
 }
 
 fn credit(analysed_us: u64, received_messages: u64) -> ToTap {
@@ -426,7 +450,13 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
         assert!(ages_s(&mut buffer, second).is_empty());
         buffer.handle_message(
             0,
-            ToTap::Welcome { took_over: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 },
+            ToTap::Welcome {
+                took_over: false,
+                was_dark: false,
+                until_us: None,
+                nodes: Vec::new(),
+                max_lag_us: 0,
+            },
         );
         assert_eq!(ages_s(&mut buffer, second), [second - 1, second - 4]);
     }
@@ -442,4 +472,38 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
     assert!(ages_s(&mut buffer, 24).is_empty(), "its watermark has yet to pass the batch");
     assert!(matches!(buffer.poll_transmit(0, at(24)), Some(ToNode::Data(_))));
     assert_eq!(ages_s(&mut buffer, 24), [0]);
+}
+
+#[test]
+fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
+    // Who knows of the darkness, whether there was an agent before, and the second in which the gap ends.
+    for (agent, node, took_over, until_s) in
+        [(true, false, true, 6), (false, true, true, 6), (false, false, true, 1), (true, false, false, 0)]
+    {
+        for welcomed_after_s in [0, 3, 7] {
+            let buffer = &mut tap(true);
+            (buffer.was_busy, buffer.first_frame_us) = (agent, u64::MAX);
+            buffer.handle_connected(0);
+            for second in 0..8 {
+                if second == 5 {
+                    buffer.first_frame_us = 5 * SECOND + 7;
+                }
+                let (from_us, to_us) = (second * SECOND, (second + 1) * SECOND);
+                buffer.push(Batch { from_us, to_us, lossy: false, slices: Vec::new() }, SteadyTime::ZERO);
+                if second == welcomed_after_s {
+                    let mut message = welcome(took_over);
+                    if let ToTap::Welcome { was_dark, .. } = &mut message {
+                        *was_dark = node;
+                    }
+                    buffer.handle_message(0, message);
+                    assert_eq!(buffer.awaits_first_frame(), until_s == 6 && second < 5);
+                }
+            }
+            buffer.handle_message(0, credit(u64::MAX / 2, 0));
+            buffer.handle_message(0, ack(1, 0, Spans::default()));
+            let messages = sent(buffer, 0);
+            let has_gap = (0..8).map(|second| data_parts(&messages)[0].gaps.contains(second * SECOND));
+            assert!(has_gap.eq((0..8).map(|second| second < until_s)), "{agent} {node} {messages:?}");
+        }
+    }
 }
