@@ -22,15 +22,22 @@ pub struct Contents {
     pub dropped: Vec<Dropped>,
     /// Nothing readable was left unread.
     pub is_whole: bool,
+    /// No fault ended it.
+    pub ends_cleanly: bool,
+    /// Its compression is damaged, so that any of its frames may be wrong.
+    pub is_corrupt: bool,
 }
 
-/// Frames that interface statistics report dropped, at some time within a span of timestamps.
+/// Frames that were dropped at some time within a span of timestamps, as statistics report, or a frame of one of
+/// several interfaces.
 #[derive(Clone, Debug)]
 pub struct Dropped {
     pub interface: String,
     pub frames: u64,
     /// From zero if it begins with the file, and to `u64::MAX` if it ends with the file.
     pub span_us: Range<u64>,
+    /// A frame has reported them, so they may lie anywhere since its interface's last.
+    pub is_before_frame: bool,
 }
 
 const WHOLE_FILE: Range<u64> = 0..u64::MAX;
@@ -44,6 +51,8 @@ struct Seen {
     since_us: Option<u64>,
     /// Later frames are shifted, so no timestamp tells where a frame will lie.
     has_stepped_back: bool,
+    /// The place in [`Contents::dropped`] of the last drops that a frame reported.
+    last_drops: Option<usize>,
 }
 
 impl Seen {
@@ -53,6 +62,27 @@ impl Seen {
             self.has_stepped_back |= time_us + JUMP_US < self.last_us;
             self.since_us.get_or_insert(time_us);
             self.last_us = time_us;
+        }
+    }
+
+    /// Notes the drops that its next `record` reports. Those within a second of the last join them.
+    fn add_drops(&mut self, record: &Record, interface: String, all: &mut Vec<Dropped>) {
+        let span_us = match record.time_us {
+            Some(time_us) if !self.has_stepped_back && time_us + JUMP_US >= self.last_us => {
+                self.last_us.min(time_us)..self.last_us.max(time_us) + 1
+            }
+            _ => WHOLE_FILE,
+        };
+        let frames = record.dropped.into();
+        match self.last_drops.map(|at| &mut all[at]) {
+            Some(last) if span_us.start <= last.span_us.end.saturating_add(JUMP_US) => {
+                last.frames = last.frames.saturating_add(frames);
+                last.span_us = last.span_us.start.min(span_us.start)..last.span_us.end.max(span_us.end);
+            }
+            _ => {
+                self.last_drops = Some(all.len());
+                all.push(Dropped { interface, frames, span_us, is_before_frame: true });
+            }
         }
     }
 
@@ -89,13 +119,24 @@ impl Contents {
                 let span_us = seen[drops.interface as usize].span_of_statistics(from_us, to_us);
                 if drops.frames > 0 {
                     let interface = records.interfaces().label(drops.interface);
-                    contents.dropped.push(Dropped { interface, frames: drops.frames, span_us });
+                    contents.dropped.push(Dropped {
+                        interface,
+                        frames: drops.frames,
+                        span_us,
+                        is_before_frame: false,
+                    });
                 }
             }
             let Ok(Some(record)) = found else {
-                contents.is_whole = true;
+                (contents.is_whole, contents.ends_cleanly) = (true, found.is_ok());
+                contents.is_corrupt = matches!(found, Err(Fault::Damaged { .. })) && records.ends_corrupt();
                 break;
             };
+            // With one interface, the reading itself comes upon the gap in time.
+            if record.dropped > 0 && seen.len() > 1 {
+                let interface = records.interfaces().label(record.interface);
+                seen[record.interface as usize].add_drops(&record, interface, &mut contents.dropped);
+            }
             add(&mut seen, &record, records.take(&record));
             let mut buffered = records.all_buffered();
             while let Some(record) = buffered.front() {

@@ -33,7 +33,9 @@ pub struct CaptureFile {
     interfaces: Interfaces,
     /// By interface number, as far as is known: whether its frames are given out.
     wanted: Vec<bool>,
-    /// The frames that this file's statistics have reported dropped.
+    /// The frames of this file that were not.
+    unwanted: u64,
+    /// See [`CaptureFile::dropped`].
     dropped: u64,
     /// How many of those the caller knew of beforehand, and has made gaps for.
     foreseen_drops: u64,
@@ -114,6 +116,7 @@ impl CaptureFile {
                 after_gap: false,
                 interfaces: Interfaces::All,
                 wanted: Vec::new(),
+                unwanted: 0,
                 dropped: 0,
                 foreseen_drops: 0,
                 burst_position: 0,
@@ -142,7 +145,7 @@ impl CaptureFile {
         self.overlap.expect_file(first_us);
     }
 
-    /// Says how many frames the statistics of this unread file are known to report dropped. The frame after a
+    /// Says how many frames this unread file is known to report [dropped](Self::dropped). The frame after a
     /// report of any more comes after a gap.
     pub fn expect_drops(&mut self, frames: u64) {
         self.foreseen_drops = frames;
@@ -166,7 +169,7 @@ impl CaptureFile {
     /// out once.
     pub fn go_on_with(&mut self, next: CaptureFile, after_gap: bool) {
         (self.name, self.records, self.seam) = (next.name, next.records, Seam::NextFile);
-        (self.input_ended, self.wanted, self.dropped) = (false, Vec::new(), 0);
+        (self.input_ended, self.wanted, self.unwanted, self.dropped) = (false, Vec::new(), 0, 0);
         (self.foreseen_drops, self.timeline.sorting) = (next.foreseen_drops, next.timeline.sorting);
         self.after_gap |= after_gap;
         self.overlap.change_file();
@@ -241,7 +244,13 @@ impl CaptureFile {
         self.timeline.usual_silence_us()
     }
 
-    /// The frames that the current file's statistics have so far reported dropped.
+    /// How many of the wanted interfaces' frames have been read from the current file. Some may still be held.
+    pub fn frames(&self) -> u64 {
+        self.records.frames() - self.unwanted
+    }
+
+    /// The frames that the current file has so far reported dropped after their time had passed: in statistics, or
+    /// with a frame of one of several interfaces.
     pub fn dropped(&self) -> u64 {
         self.dropped
     }
@@ -264,6 +273,7 @@ impl CaptureFile {
             && !self.is_wanted(record.interface)
         {
             self.records.take(&record);
+            self.unwanted += 1;
         }
     }
 
@@ -294,13 +304,19 @@ impl CaptureFile {
         }
         match found {
             Ok(Some(record)) if self.is_wanted(record.interface) => {
+                if self.described_interfaces() > 1 {
+                    self.dropped = self.dropped.saturating_add(record.dropped.into());
+                }
                 let bytes = self.records.take(&record);
                 if !self.overlap.repeats(&record, bytes) {
                     let after_gap = std::mem::take(&mut self.after_gap) || record.dropped > 0;
                     self.timeline.hold(&record, bytes, std::mem::take(&mut self.seam), after_gap);
                 }
             }
-            Ok(Some(record)) => _ = self.records.take(&record),
+            Ok(Some(record)) => {
+                self.records.take(&record);
+                self.unwanted += 1;
+            }
             Ok(None) => self.input_ended = true,
             Err(fault) => (self.input_ended, self.after_gap, self.fault) = (true, true, Some(fault)),
         }

@@ -6,6 +6,7 @@
 use crosstap_packet::Flow;
 use foldhash::HashMap;
 
+use crate::census::Census;
 use crate::flows::{BUSY_DIRECTIONS, Direction, ahead};
 use crate::sample::Sample;
 use crate::seconds;
@@ -43,16 +44,32 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
     let first_packets_us =
         (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
     let Some(earliest_us) = first_packets_us.min() else { return };
-    for (at, tap) in taps.iter_mut().enumerate() {
+    let latest_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0);
+    let mut census = None;
+    for at in 0..taps.len() {
         let Some(first_us) = samples[at].first_us.map(|first_us| view.time_us(at, first_us)) else {
             continue;
         };
-        if view.starts_late(at, first_us, earliest_us) {
+        let last_us = taps[at].last_us().unwrap_or(first_us);
+        let mut census_shows = |silence_us: u64, is_missing: fn(&Census, usize) -> bool| {
+            taps[at].is_long_silence(silence_us, margin_us)
+                && census
+                    .get_or_insert_with(|| Census::take(taps, margin_us))
+                    .as_ref()
+                    .is_some_and(|census| is_missing(census, at))
+        };
+        let starts_late = view.starts_late(at, first_us, earliest_us)
+            || census_shows(first_us.saturating_sub(earliest_us), Census::starts_late);
+        let end = view.end(at);
+        let ends_early =
+            end == End::Early || census_shows(latest_us.saturating_sub(last_us), Census::ends_early);
+        let tap = &mut taps[at];
+        if starts_late {
             let (name, lead) = (&tap.name, seconds(first_us - earliest_us));
             tracing::warn!("tap {name} starts {lead} late; records that it could have touched are partial");
             tap.gaps.push(earliest_us..first_us);
         }
-        (tap.end, tap.margin_us) = (view.end(at), view.margin_us);
+        (tap.end, tap.margin_us) = (if ends_early { End::Early } else { end }, margin_us);
     }
 }
 

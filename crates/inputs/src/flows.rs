@@ -12,7 +12,7 @@ use foldhash::quality::FixedState;
 const MAX_DIRECTIONS: usize = 2048;
 /// Traffic is steady if it shows this many connections. A silence long enough for as many more is taken for a
 /// stopped capture.
-const STEADY_CONNECTIONS: u64 = 20;
+pub const STEADY_CONNECTIONS: u64 = 20;
 /// Traffic with this many active directions does not stop all at once, so if it seems to, the capture
 /// stopped.
 pub const BUSY_DIRECTIONS: usize = 5;

@@ -68,10 +68,7 @@ fn clash(one: &Input, other: &Input, name: &str) -> anyhow::Error {
 
 /// By their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
 fn in_order(mut files: Files) -> Files {
-    files.sort_by_cached_key(|file| {
-        let numbers = Numbered::of(&file.path).numbers.into_iter().map(|number| (number.len(), number));
-        (file.head.first_us.unwrap_or(u64::MAX), Vec::from_iter(numbers))
-    });
+    files.sort_by_cached_key(|file| (file.head.first_us.unwrap_or(u64::MAX), names::rank(&file.path)));
     files
 }
 

@@ -15,7 +15,6 @@ use crate::arguments::List;
 use crate::parts::Parts;
 use crate::pipe::{Pipe, is_pipe};
 use crate::pump::Pipes;
-use crate::tail::Tail;
 
 /// How many frames of every file are looked at beforehand.
 pub const HEAD_FRAMES: u64 = 2048;
@@ -162,15 +161,16 @@ impl Input {
 
     /// A guess at its size without compression.
     pub fn plain_bytes(&self) -> u64 {
-        self.size_bytes * self.compression_ratio()
+        self.size_bytes * if self.compression.is_some() { USUAL_COMPRESSION } else { 1 }
     }
 
     pub fn likely_frames(&self) -> u64 {
         self.plain_bytes().checked_div(self.head.frame_bytes).unwrap_or(0)
     }
 
-    fn compression_ratio(&self) -> u64 {
-        if self.compression.is_some() { USUAL_COMPRESSION } else { 1 }
+    /// Whether it is cut or damaged before its first frame ends, so that only its name tells where it belongs.
+    pub fn is_lost(&self) -> bool {
+        self.head.first_us.is_none() && self.is_repeatable() && !self.contents.ends_cleanly
     }
 
     pub fn is_pipe(&self) -> bool {
@@ -196,8 +196,8 @@ impl Input {
         Ok(())
     }
 
-    /// The copy of the only one of `interfaces` that has frames, and its length.
-    fn part(&self, interfaces: &Interfaces) -> Option<(Box<dyn Read + Send>, u64)> {
+    /// The copy of the only one of `interfaces` that has frames.
+    fn part(&self, interfaces: &Interfaces) -> Option<Box<dyn Read + Send>> {
         self.parts.get()?.open(*self.contents.in_use(interfaces).as_array::<1>()?.first()?)
     }
 
@@ -211,7 +211,7 @@ impl Input {
 
     /// The frames of a preview.
     pub fn open_preview(&self, interfaces: &Interfaces) -> Option<CaptureFile> {
-        let reader = self.part(interfaces).map_or_else(|| self.preview().ok(), |(part, _)| Some(part))?;
+        let reader = self.part(interfaces).or_else(|| self.preview().ok())?;
         let mut capture = CaptureFile::sorting("", reader, interfaces.clone()).ok()?;
         capture.expect(self.sorting(interfaces));
         if self.head.starts_calmly {
@@ -254,14 +254,15 @@ impl Input {
     }
 
     /// Opens it for the real reading.
-    pub fn open(&self, interfaces: &Interfaces, tail: &Tail) -> Result<CaptureFile, CaptureError> {
-        if let Some((part, bytes)) = self.part(interfaces) {
-            let part = tail.counting(part, self.plain_bytes().div_ceil(bytes));
-            return CaptureFile::sorting(self.name(), part, interfaces.clone());
-        }
-        let reader = self.pipe.as_ref().map_or_else(|| self.preview(), |pipe| Ok(pipe.all()));
-        let reader = reader.map_err(|error| CaptureError { name: self.name(), fault: error.into() })?;
-        CaptureFile::sorting(self.name(), tail.counting(reader, self.compression_ratio()), interfaces.clone())
+    pub fn open(&self, interfaces: &Interfaces) -> Result<CaptureFile, CaptureError> {
+        let reader = match (self.part(interfaces), &self.pipe) {
+            (Some(part), _) => part,
+            (None, Some(pipe)) => pipe.all(),
+            (None, None) => {
+                self.preview().map_err(|error| CaptureError { name: self.name(), fault: error.into() })?
+            }
+        };
+        CaptureFile::sorting(self.name(), reader, interfaces.clone())
     }
 }
 
@@ -283,7 +284,7 @@ mod tests {
         drop(file);
         assert_eq!(taps.len(), 40);
         for tap in taps {
-            let mut capture = tap.files[0].open(&tap.interfaces, &Tail::new(&tap)).unwrap();
+            let mut capture = tap.files[0].open(&tap.interfaces).unwrap();
             assert_eq!(tap.name, format!("m-{}", capture.next_frame().unwrap().unwrap().data[0]));
             assert!(capture.next_frame().unwrap().is_none());
         }

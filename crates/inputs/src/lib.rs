@@ -4,6 +4,7 @@
 //! clocks, and finds the time that a tap did not cover. A [`Reader`] then gives one tap's frames and gaps.
 
 mod arguments;
+mod census;
 mod clocks;
 mod coverage;
 mod early;

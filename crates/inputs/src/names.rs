@@ -56,6 +56,17 @@ impl Numbered {
     }
 }
 
+/// Orders names by their numbers.
+pub fn rank(path: &Path) -> Vec<(usize, String)> {
+    Numbered::of(path).numbers.into_iter().map(|number| (number.len(), number)).collect()
+}
+
+/// Whether a name belongs between those of two files in time order. Their numbers may start over, as in a ring.
+pub fn is_between(earlier: &Path, path: &Path, later: &Path) -> bool {
+    let [earlier, own, later] = [earlier, path, later].map(|path| (path.parent(), rank(path), path));
+    if earlier < later { earlier < own && own < later } else { earlier < own || own < later }
+}
+
 /// The place of the first run of digits or calendar word, or else the text's end.
 fn first_number(text: &str) -> Range<usize> {
     let kind = |byte: &u8| (byte.is_ascii_digit(), byte.is_ascii_alphabetic());

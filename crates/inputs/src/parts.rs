@@ -47,11 +47,10 @@ impl Parts {
         Ok(())
     }
 
-    /// An interface's stream and its length, if it has frames.
-    pub fn open(self: &Arc<Parts>, interface: usize) -> Option<(Box<dyn Read + Send>, u64)> {
-        let extents = self.extents.get(interface).filter(|extents| !extents.is_empty())?;
-        let part = Part { parts: self.clone(), interface, next: 0, unread: 0..0 };
-        Some((Box::new(part), extents.iter().map(|extent| extent.end - extent.start).sum()))
+    /// An interface's stream, if it has frames.
+    pub fn open(self: &Arc<Parts>, interface: usize) -> Option<Box<dyn Read + Send>> {
+        self.extents.get(interface).filter(|extents| !extents.is_empty())?;
+        Some(Box::new(Part { parts: self.clone(), interface, next: 0, unread: 0..0 }))
     }
 }
 

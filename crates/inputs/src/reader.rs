@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use crosstap_capture::{Burst, CaptureFile, Interfaces, MAX_OVERLAP_US, PAUSE_US};
+use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP_US, PAUSE_US};
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_slice::STOPPING_US;
 
@@ -38,9 +38,9 @@ pub struct Reader {
     /// The index of the file that is being read, and of the next.
     current: usize,
     next: usize,
-    /// By file: a counter in the names shows that one is missing before it.
+    /// By file: the names show that one is missing or lost before it.
     skips: Vec<bool>,
-    /// By file: such a counter shows that none is.
+    /// By file: a counter in the names shows that none is.
     follows: Vec<bool>,
     has_fault: bool,
     restart_is_known: bool,
@@ -62,7 +62,16 @@ impl Reader {
         let first_us = tap.first_us().unwrap_or(0);
         for (at, file) in tap.files.iter().enumerate() {
             let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
-            gaps.extend(dropped.map(|dropped| within_neighbours(&dropped.span_us, &tap, at)));
+            gaps.extend(
+                dropped.map(|dropped| within_neighbours(span_us(dropped, &tap.files[..at]), &tap, at)),
+            );
+            if file.contents.is_corrupt {
+                let name = file.name();
+                tracing::warn!(
+                    "{name}: its compression is damaged, so any frame may be wrong and its records are partial"
+                );
+                gaps.push(within_neighbours(0..u64::MAX, &tap, at));
+            }
             if file.contents.order_of(&tap.interfaces).has_two_clocks() {
                 let name = file.name();
                 tracing::warn!(
@@ -87,11 +96,17 @@ impl Reader {
         gaps.iter_mut().filter(|gap| gap.start == 0).for_each(|gap| gap.start = first_us);
         let timed = || tap.files.iter().filter(|file| file.head.first_us.is_some());
         let paths: Vec<_> = tap.paths().collect();
+        let mut skips = names::skips(&paths);
+        for lost in tap.files.iter().filter(|file| file.is_lost()) {
+            for (skips, pair) in skips[1..].iter_mut().zip(paths.windows(2)) {
+                *skips |= names::is_between(pair[0], &lost.path, pair[1]);
+            }
+        }
         Reader {
             capture: None,
             current: 0,
             next: 0,
-            skips: names::skips(&paths),
+            skips,
             follows: names::follows(&paths),
             has_fault: false,
             restart_is_known: restarting.is_some(),
@@ -120,7 +135,7 @@ impl Reader {
                 continue;
             };
             let clock = &mut self.clock;
-            let is_watched = self.tail.is_watching() || self.search.is_some();
+            let is_watched = self.tail.is_watching(self.current, capture.frames()) || self.search.is_some();
             let mut frames_left = WATCH_FRAMES;
             if self.search.is_none()
                 && !self.lacks_clock
@@ -206,7 +221,7 @@ impl Reader {
             return self.fail(fault, each);
         }
         let is_file_missing = !self.has_fault && self.is_missing_between(&previous, &file, reached_us);
-        let mut next = match file.open(&self.tap.interfaces, &self.tail) {
+        let mut next = match file.open(&self.tap.interfaces) {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
@@ -313,8 +328,19 @@ impl Reader {
 const RESTARTS: &str = "it goes back over time that it has covered, as captures do that are joined out of \
     order or from different taps. Give them as separate files";
 
+/// Drops before an interface's first frame in a file reach back to its last in the `earlier` ones.
+fn span_us(dropped: &Dropped, earlier: &[Arc<Input>]) -> Range<u64> {
+    if !dropped.is_before_frame || dropped.span_us.start > 0 {
+        return dropped.span_us.clone();
+    }
+    let own = Interfaces::Only(dropped.interface.clone());
+    let last = earlier.iter().rev().map(|file| file.contents.order_of(&own)).find(|order| order.frames > 0);
+    let first_us = || earlier.first()?.head.first_us;
+    last.map(|order| order.last_us).or_else(first_us).unwrap_or(0)..dropped.span_us.end
+}
+
 /// A span of the timestamps of a tap's file, on the corrected clock. An open end reaches to the neighbouring file.
-fn within_neighbours(span_us: &Range<u64>, tap: &CapturedTap, at: usize) -> Range<u64> {
+fn within_neighbours(span_us: Range<u64>, tap: &CapturedTap, at: usize) -> Range<u64> {
     let start_us = match span_us.start {
         0 => {
             tap.files[..at].last().filter(|file| file.is_repeatable()).and_then(|file| file.end_by(u64::MAX))

@@ -278,3 +278,72 @@ fn an_idle_spell_hides_no_later_step_forward() {
     };
     assert_eq!(run(30 * SECOND), run(0));
 }
+
+/// Short downloads, ten a second.
+fn short_downloads(seconds: u16, segments: u32) -> Vec<Frame> {
+    let one = |at: u16| download(20_000 + at, i64::from(at) * 100_000, segments, 1000);
+    Vec::from_iter((0..seconds * 10).flat_map(one))
+}
+
+/// `b`'s clock steps after `at_s`. Whole records count what they do without that.
+#[track_caller]
+fn assert_step_spoils_no_whole_record(a: &[Frame], b: &[Frame], at_s: i64, step_us: i64) {
+    let counts = |b: &[Frame]| {
+        let run = Folder::of(&[("a", pcap(a)), ("b", pcap(b))]).run("a b");
+        let whole = run.records.iter().filter(|record| record.partial_scope().is_none());
+        std::collections::HashSet::<_>::from_iter(
+            whole.map(|record| (record.c2s.packets, record.s2c.packets)),
+        )
+    };
+    let stepped = [during(b, 0..at_s), shifted(&during(b, at_s..9999), step_us)].concat();
+    assert!(counts(&stepped).is_subset(&counts(b)), "a whole record is wrong after {at_s} s");
+}
+
+#[test]
+fn a_step_near_either_end_of_a_small_capture_is_a_gap() {
+    let frames = short_downloads(200, 1);
+    for (a, b) in [split(&frames), (frames.clone(), shifted(&frames, 1000))] {
+        for at_s in [10, 190, 199] {
+            assert_step_spoils_no_whole_record(&a, &b, at_s, 30 * SECOND);
+        }
+    }
+}
+
+/// Over 6 MiB, in which ten seconds of traffic and ten of silence take turns.
+fn bursts() -> Vec<Frame> {
+    let bursts = (0..15).map(|burst| shifted(&short_downloads(10, 40), burst * 20 * SECOND));
+    let mut frames = bursts.collect::<Vec<_>>().concat();
+    for frame in &mut frames {
+        // Each burst has a client of its own.
+        frame.data[if frame.is_clients { 29 } else { 33 }] =
+            ((frame.time_us - START_US) / (20 * SECOND)) as u8;
+    }
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+/// An open bug: see journal/bugs/clock-steps-that-hide.md.
+#[test]
+#[should_panic(expected = "a whole record is wrong")]
+fn a_step_that_hides_in_a_usual_silence_is_a_gap_though_the_captures_end_together() {
+    let frames = bursts();
+    assert_step_spoils_no_whole_record(&during(&frames, 0..285), &shifted(&frames, 1000), 215, -5 * SECOND);
+}
+
+#[test]
+fn a_step_that_hides_in_a_usual_silence_of_a_large_capture_is_a_gap() {
+    let frames = bursts();
+    for step_us in [-5 * SECOND, 5 * SECOND] {
+        assert_step_spoils_no_whole_record(&frames, &shifted(&frames, 1000), 215, step_us);
+    }
+}
+
+#[test]
+fn a_step_that_is_corrected_leaves_later_records_whole() {
+    let mut frames = short_downloads(150, 40);
+    frames.sort_by_key(|frame| frame.time_us);
+    let b =
+        [shifted(&during(&frames, 0..60), 1000), shifted(&during(&frames, 60..999), 30 * SECOND)].concat();
+    let run = Folder::of(&[("a", pcap(&frames)), ("b", pcap(&b))]).run("a b");
+    assert_eq!(run.partial()[1000..], [false; 500]);
+}

@@ -132,3 +132,61 @@ fn a_silence_at_the_change_of_file_is_a_gap_unless_the_traffic_ran_out_and_began
         Vec::from_iter((0..250).flat_map(|at| download(20_000 + at, i64::from(at) * 100_000, 1, 1000)));
     assert!(is_gap(&during(&single, 0..10), &during(&single, 15..25)));
 }
+
+/// Downloads of 61 ms, ten a second for five minutes, so that none is open at a whole second. With `untapped`, the
+/// servers' frames of one in ten pass no tap.
+fn one_at_a_time(untapped: bool) -> (Vec<Frame>, Vec<Frame>) {
+    let one = |at: u16| {
+        let frames = download(20_000 + at, i64::from(at) * 100_000, 1, 1000);
+        frames.into_iter().filter(move |frame| frame.is_clients || !untapped || at % 10 != 3)
+    };
+    split(&Vec::from_iter((0..3000).flat_map(one)))
+}
+
+#[test]
+fn a_capture_that_starts_or_ends_between_short_connections_is_missing_meanwhile() {
+    for (clients, servers) in [false, true].map(one_at_a_time) {
+        for (a, b) in [(&clients, &servers), (&servers, &clients)] {
+            let whole = two_taps(a, b);
+            assert!(!whole.partial().contains(&true));
+            two_taps(a, &during(b, 0..150)).assert_right_or_partial(&whole);
+            two_taps(a, &during(b, 100..300)).assert_right_or_partial(&whole);
+        }
+    }
+}
+
+#[test]
+fn a_tap_whose_short_connections_pass_another_before_and_after_is_not_missing() {
+    let (a, b) = one_at_a_time(true);
+    let around = [during(&b, 0..100), during(&b, 200..300)].concat();
+    let files = [("a", pcap(&a)), ("b", pcap(&during(&b, 100..200))), ("c", pcap(&around))];
+    assert!(!Folder::of(&files).run("a b c").partial().contains(&true));
+}
+
+/// Its connections pass no other tap, so only its own last frames can tell.
+#[test]
+fn an_interface_that_stops_long_before_the_end_of_its_large_file_is_missing_meanwhile() {
+    let (busy, other) = (downloads(0, 8, 450), download(1, 0, 40_000, 1000));
+    let partial = |busy: &[Frame]| {
+        let mut frames = Vec::from_iter(busy.iter().map(|f| (0, f)).chain(other.iter().map(|f| (1, f))));
+        frames.sort_by_key(|(_, frame)| frame.time_us);
+        let mut file = PcapNg::new(2);
+        frames.into_iter().for_each(|(interface, frame)| file.frame(interface, frame, 0));
+        Folder::of(&[("m", file.0)]).run("m").partial()
+    };
+    assert!(!partial(&busy).contains(&true));
+    assert!(!partial(&during(&busy, 0..7)).contains(&false));
+}
+
+#[test]
+fn a_tap_in_series_is_missing_unless_its_traffic_has_ceased() {
+    let (clients, servers) = one_at_a_time(false);
+    let mut all = [clients, servers].concat();
+    all.sort_by_key(|frame| frame.time_us);
+    let passes_b = |frame: &Frame| (frame.time_us - START_US) / 100_000 % 4 != 0;
+    let b = shifted(&Vec::from_iter(all.iter().filter(|frame| passes_b(frame)).cloned()), 1000);
+    two_taps(&all, &during(&b, 0..150)).assert_right_or_partial(&two_taps(&all, &b));
+    two_taps(&all, &during(&b, 150..300)).assert_right_or_partial(&two_taps(&all, &b));
+    all.retain(|frame| frame.time_us < START_US + 150 * SECOND || !passes_b(frame));
+    assert!(!two_taps(&all, &during(&b, 0..150)).partial().contains(&true));
+}

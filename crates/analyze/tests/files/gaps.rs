@@ -416,3 +416,75 @@ fn udp_shows_that_a_mirror_works_only_from_a_station_that_carried_tcp_or_between
         assert!(!is_dark(station, ntp, through_pipe) && !is_dark(host, bfd, through_pipe));
     }
 }
+
+#[test]
+fn a_file_that_is_cut_before_its_first_frame_ends_is_a_gap_in_its_place() {
+    let (a, b) = split(&downloads(30, 10 * SECOND, 1));
+    let whole = two_taps(&a, &b);
+    let (counted, ring) = (["0", "1", "2", "3", "4"], ["2", "3", "4", "0", "1"]);
+    let names = [counted, ring].map(|numbers| numbers.map(|number| format!("b/b.pcap{number}")));
+    for names in names.into_iter().chain([counted.map(|minute| format!("b/b-100{minute}.pcap"))]) {
+        for left_bytes in [10, 60] {
+            let minutes = (0..5).map(|minute| pcap(&during(&b, minute * 60..minute * 60 + 60)));
+            let mut files = Vec::from_iter(names.iter().map(String::as_str).zip(minutes));
+            files[2].1.truncate(left_bytes);
+            files.push(("a", pcap(&a)));
+            Folder::of(&files).run("a b").assert_right_or_partial(&whole);
+        }
+    }
+}
+
+#[test]
+fn a_frames_drop_count_reaches_back_to_its_own_interfaces_last_frame() {
+    let frames = downloads(300, SECOND, 1);
+    let is_lost =
+        |frame: &Frame| frame.is_clients && (100..160).contains(&((frame.time_us - START_US) / SECOND));
+    let file = |frames: &[Frame], loses: bool| {
+        let mut file = PcapNg::new(2);
+        for frame in frames.iter().filter(|frame| !loses || !is_lost(frame)) {
+            let reports = loses && frame.time_us == START_US + 160 * SECOND;
+            file.frame(frame.is_clients.into(), frame, if reports { 240 } else { 0 });
+        }
+        file.0
+    };
+    let part = |seconds| file(&during(&frames, seconds), true);
+    let folder = Folder::of(&[
+        ("whole", file(&frames, false)),
+        ("one", part(0..300)),
+        ("t.pcap0", part(0..130)),
+        ("t.pcap1", part(130..150)),
+        ("t.pcap2", part(150..300)),
+    ]);
+    for arguments in ["m=one", "m=t.*"] {
+        let run = folder.run(arguments);
+        run.assert_right_or_partial(&folder.run("m=whole"));
+        assert_eq!(run.faults, [""; 0]);
+    }
+}
+
+#[test]
+fn such_a_drop_count_comes_too_late_in_a_long_pipe() {
+    let mut file = PcapNg::new(2);
+    for (at, frame) in download(40_000, 0, 10_000, 100).iter().enumerate() {
+        file.frame(frame.is_clients.into(), frame, if at == 19_000 { 7 } else { 0 });
+    }
+    let folder = Folder::of(&[]);
+    folder.add_pipe("pipe", file.0);
+    assert!(folder.run("m=pipe").faults.concat().contains("dropped 7 frames"));
+}
+
+#[test]
+fn no_record_of_a_file_that_fails_its_checksum_is_whole() {
+    let mut gzip = GzEncoder::new(Vec::new(), Compression::none());
+    gzip.write_all(&pcap(&minutes().concat())).unwrap();
+    let sound = gzip.finish().unwrap();
+    let first_frame = sound.windows(4).position(|bytes| bytes == [8, 0, 0x45, 0]).unwrap() - 12;
+    // A sequence number, and the length of a later record, which ends the reading before the checksum.
+    for at in [first_frame + 38, first_frame + 800 * 70 - 5] {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1;
+        let later = pcap(&[download(1, 180 * SECOND, 1, 1000), download(2, 240 * SECOND, 1, 1000)].concat());
+        let partial = Folder::of(&[("t.pcap0", bytes), ("t.pcap1", later)]).run("*").partial();
+        assert_eq!(partial.iter().position(|partial| !partial), Some(partial.len() - 1));
+    }
+}

@@ -89,6 +89,8 @@ pub(crate) struct Records {
     headers: u64,
     interfaces: InterfaceTable,
     erf_ports: [Option<u32>; erf::PORTS],
+    /// The decompressor has complained.
+    is_corrupt: bool,
 }
 
 fn is_header(start: &[u8]) -> bool {
@@ -118,6 +120,7 @@ impl Records {
             headers: 0,
             interfaces: InterfaceTable::default(),
             erf_ports: [None; erf::PORTS],
+            is_corrupt: false,
         };
         while records.input.unread().len() < 4 && records.fill()? {}
         match records.input.unread() {
@@ -151,6 +154,20 @@ impl Records {
     /// Before the first record.
     pub fn starts_with_pcapng(&self) -> bool {
         pcapng::is_header(self.input.unread())
+    }
+
+    /// How many records have been taken.
+    pub fn frames(&self) -> u64 {
+        self.frames
+    }
+
+    /// Skips the rest, and says whether the decompressor complains. Only a checksum at the end may show that
+    /// earlier bytes were wrong.
+    pub fn ends_corrupt(&mut self) -> bool {
+        while !self.is_corrupt && self.fill().unwrap_or(false) {
+            self.input.take(self.input.unread().len());
+        }
+        self.is_corrupt
     }
 
     /// How many file and section headers have been read.
@@ -297,6 +314,7 @@ impl Records {
             io::ErrorKind::UnexpectedEof => Fault::Truncated { frames: self.frames },
             // The decompressors' complaints. The system's own errors have other kinds.
             io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData | io::ErrorKind::Other => {
+                self.is_corrupt = true;
                 self.damaged(&error.to_string())
             }
             _ => Fault::Io(error),

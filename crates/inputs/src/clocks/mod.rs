@@ -3,6 +3,7 @@
 //! A reply cannot precede the packet that it answers, and a packet cannot reach a tap before it has passed
 //! the one upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's.
 
+mod discord;
 mod network;
 mod pair;
 mod senders;
@@ -14,9 +15,10 @@ use std::sync::Arc;
 use crosstap_capture::Interfaces;
 use rayon::prelude::*;
 
-use self::network::Network;
+use self::network::{Network, Offset};
 use self::pair::{Comparison, Delays};
 pub use self::steps::StepFinder;
+use crate::coverage::margin_us;
 use crate::early::{self, Attempt, Early, EarlyReader};
 use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
 use crate::sample::{SAMPLE_FRAMES, Sample};
@@ -56,7 +58,8 @@ pub fn align<R: EarlyReader>(
     let network = compare_until_tied(taps, &mut samples, max_sightings, tolerance_us);
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
-    for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(network.offsets(&starts_us)) {
+    let offsets = network.offsets(&starts_us);
+    for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(&offsets) {
         tap.first_stamp_us = sample.first_us;
         let Some(offset) = offset else { continue };
         tap.clock_offset_us = offset.ahead_us;
@@ -85,7 +88,51 @@ pub fn align<R: EarlyReader>(
             tolerance_us,
         );
     }
+    if network.conflicts().next().is_none() {
+        mark_discord(taps, &samples, &offsets, tolerance_us);
+    }
     (samples, early)
+}
+
+/// Makes gaps of the times at which corrected clocks disagree. A step after the samples makes the captures end apart,
+/// and then all of them is sampled.
+fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<Offset>], tolerance_us: i64) {
+    let find = |samples: &[Sample]| Vec::from_iter(discord::find(samples, offsets, tolerance_us));
+    let latest_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0);
+    let ends_apart = |tap: &CapturedTap| {
+        tap.last_us()
+            .is_some_and(|last_us| tap.is_long_silence(latest_us - last_us, margin_us(tolerance_us as u64)))
+    };
+    let mut found = find(samples);
+    if taps.iter().any(ends_apart) {
+        let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
+        let take = |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, u64::MAX, max_sightings);
+        let mut wholes: Vec<_> = taps.par_iter().map(take).collect();
+        if !find(&wholes).is_empty() {
+            wholes.par_iter_mut().zip(&*taps).for_each(|(sample, tap)| undo_steps(sample, tap));
+            found.extend(find(&wholes));
+        }
+    }
+    let mut warned = HashSet::new();
+    for ((a, b), spans_us) in found {
+        if warned.insert((a, b)) {
+            tracing::warn!(
+                "the clocks of taps {} and {} differ by more than max-skew for part of the time, whose records are partial",
+                taps[a].name,
+                taps[b].name
+            );
+        }
+        [a, b].into_iter().for_each(|at| taps[at].gaps.extend(spans_us.iter().cloned()));
+    }
+}
+
+fn undo_steps(sample: &mut Sample, tap: &CapturedTap) {
+    let steps = steps::foresee(tap);
+    for Sighting { time_us, .. } in &mut sample.sightings {
+        if let Some((_, offset_us)) = steps.iter().rfind(|(from_us, _)| from_us <= time_us) {
+            *time_us = time_us.saturating_add_signed(tap.clock_offset_us - offset_us);
+        }
+    }
 }
 
 fn compare_until_tied(
@@ -149,6 +196,18 @@ fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
 
 /// For each pair of taps that share traffic, the lower number first.
 fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
+    let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
+    for_each_match(samples, |(from, first), (to, second)| {
+        let delays = &mut pairs.entry((from.min(to), from.max(to))).or_default()[usize::from(from > to)];
+        delays.all_us.push(second.time_us as i64 - first.time_us as i64);
+        delays.prompt += usize::from(second.is_prompt);
+    });
+    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance_us)?)));
+    compared.flatten().collect()
+}
+
+/// Gives `each` a sighting and its tap, and then one at another tap that cannot have come before it.
+fn for_each_match(samples: &[Sample], mut each: impl FnMut((usize, &Sighting), (usize, &Sighting))) {
     let mut sightings = Vec::with_capacity(samples.iter().map(|sample| sample.sightings.len()).sum());
     for (sample, tap) in samples.iter().zip(0u32..) {
         let certain = sample.sightings.iter().zip(0u32..).filter(|(sighting, _)| !sighting.is_repeated);
@@ -157,7 +216,6 @@ fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Co
     sightings.sort_unstable_by_key(|&(hash, ..)| hash);
     let find =
         |&(_, tap, at): &(u64, u32, u32)| (tap as usize, &samples[tap as usize].sightings[at as usize]);
-    let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
     for alike in sightings.chunk_by(|a, b| a.0 == b.0) {
         for (from, first) in alike.iter().map(find) {
             for (to, second) in alike.iter().map(find).filter(|&(to, _)| to != from) {
@@ -167,14 +225,9 @@ fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Co
                     _ => false,
                 };
                 if is_before {
-                    let ways = pairs.entry((from.min(to), from.max(to))).or_default();
-                    let delays = &mut ways[usize::from(from > to)];
-                    delays.all_us.push(second.time_us as i64 - first.time_us as i64);
-                    delays.prompt += usize::from(second.is_prompt);
+                    each((from, first), (to, second));
                 }
             }
         }
     }
-    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance_us)?)));
-    compared.flatten().collect()
 }

@@ -5,7 +5,7 @@
 const SLOW_ANSWERS: usize = 8;
 const SLOW_US: i64 = 3_000_000;
 /// The quickest answers take no longer than this, so the offset lies this close to a bound that it breaks.
-const QUICK_US: i64 = 250_000;
+pub const QUICK_US: i64 = 250_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Comparison {

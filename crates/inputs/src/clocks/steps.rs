@@ -12,6 +12,7 @@ use crate::input::Input;
 use crate::sample::Sample;
 use crate::seconds;
 use crate::tap::CapturedTap;
+use crate::tap_clock::TapClock;
 
 /// Each comparison reads a peer's file up to the silence, so there are only a few.
 const MAX_PEERS: usize = 3;
@@ -29,8 +30,11 @@ pub struct StepFinder {
     resumed_us: u64,
     senders: Senders,
     failed_searches: u32,
+    /// The real reading will tell of the steps.
+    is_quiet: bool,
 }
 
+#[derive(Clone)]
 struct Captures {
     name: String,
     files: Vec<Arc<Input>>,
@@ -54,6 +58,24 @@ impl Captures {
     }
 }
 
+/// The steps that reading `tap` will correct: from which timestamp on, and how far its clock is ahead then.
+pub fn foresee(tap: &CapturedTap) -> Vec<(u64, i64)> {
+    let Some(finder) = &tap.step_finder else { return Vec::new() };
+    let (own, peers) = (finder.own.clone(), finder.peers.clone());
+    let finder = StepFinder { own, peers, senders: Senders::default(), is_quiet: true, ..*finder };
+    let (mut clock, mut steps) = (TapClock::new(tap.clock_offset_us, Vec::new(), Some(finder)), Vec::new());
+    for mut capture in tap.files.iter().filter_map(|file| file.open_preview(&tap.interfaces)) {
+        while let Ok(Some((frame, repair))) = capture.next_with_repair() {
+            let offset_us = clock.offset_us;
+            if clock.pass(frame.time_us, repair).is_none() {
+                clock.advance(frame, repair, &mut drop);
+            }
+            steps.extend((clock.offset_us != offset_us).then_some((frame.time_us, clock.offset_us)));
+        }
+    }
+    steps
+}
+
 impl StepFinder {
     /// `peers` share traffic with `tap`. A step within the sample has shown in the first comparison.
     pub fn new<'a>(
@@ -74,6 +96,7 @@ impl StepFinder {
             resumed_us: 0,
             senders,
             failed_searches: 0,
+            is_quiet: false,
         })
     }
 
@@ -126,9 +149,11 @@ impl StepFinder {
                 break;
             }
             let (name, step) = (&self.own.name, seconds(step_us as u64));
-            tracing::warn!(
-                "the clock of tap {name} stepped forward by {step}; its later times are corrected"
-            );
+            if !self.is_quiet {
+                tracing::warn!(
+                    "the clock of tap {name} stepped forward by {step}; its later times are corrected"
+                );
+            }
             return Some(offset_us + step_us);
         }
         self.failed_searches += 1;

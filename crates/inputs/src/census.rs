@@ -1,0 +1,267 @@
+//! Tells whether a tap was missing before its first frame or after its last, from the connections of those times.
+//!
+//! The connections within the tap's time show what they would look like without it: which would lack bytes that were
+//! acknowledged, and which taps would show their opening. Some always look like that, since not every path has a tap.
+//! The tap was missing if as many more do so beyond its time.
+
+use crosstap_packet::{Flags, Parsed, Parser};
+use foldhash::HashMap;
+use rayon::prelude::*;
+
+use crate::flows::{BUSY_DIRECTIONS, Name, STEADY_CONNECTIONS, ahead};
+use crate::tap::CapturedTap;
+
+/// What all taps together keep, and the least for one. Beyond that, all thin out the same connections.
+const CONNECTIONS: usize = 1 << 15;
+const MIN_CONNECTIONS: usize = 1 << 10;
+/// One explanation is believed once it is this many times as likely as the other.
+const ODDS: f64 = 10_000.0;
+
+pub struct Census {
+    /// Those that show one opening, within the time of the captures.
+    connections: Vec<Connection>,
+    /// By tap: its first and last packet, on the corrected clock.
+    spans_us: Vec<(u64, u64)>,
+}
+
+struct Connection {
+    hash: u64,
+    first_us: u64,
+    last_us: u64,
+    sightings: Vec<(usize, [Sent; 2])>,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Look {
+    /// Whether a side acknowledges more than the taps together show of the other.
+    Short(bool),
+    /// The taps that show each side's SYN, whichever side has the lower address.
+    Route([Vec<usize>; 2]),
+}
+
+/// How many of the connections within a tap's time have a look, how many more would without it, and how many beyond
+/// its time have had it so far.
+#[derive(Default)]
+struct Tally {
+    usual: f64,
+    more: f64,
+    beyond: f64,
+}
+
+/// What one tap shows of one side.
+#[derive(Clone, Copy, Default)]
+struct Sent {
+    /// The sequence number of its SYN, and whether another followed.
+    syn: Option<u32>,
+    is_reused: bool,
+    /// These count a SYN and a FIN, as sequence numbers do.
+    bytes: u64,
+    acknowledged_bytes: u64,
+    highest_ack: Option<u32>,
+}
+
+/// One tap's connections by their hashes, with their first and last time.
+struct Count {
+    connections: HashMap<u64, (u64, u64, [Sent; 2])>,
+    highest_hash: u64,
+    span_us: Option<(u64, u64)>,
+}
+
+impl Sent {
+    fn add(&mut self, Parsed { brief, .. }: &Parsed) {
+        let flags = brief.flags();
+        if flags.any(Flags::SYN) {
+            self.is_reused |= *self.syn.get_or_insert(brief.seq()) != brief.seq();
+        }
+        self.bytes +=
+            u64::from(brief.end.wrapping_sub(brief.seq())) + u64::from(flags.any(Flags::SYN | Flags::FIN));
+        if flags.any(Flags::ACK) && !flags.any(Flags::RST) {
+            let highest = self.highest_ack.get_or_insert(brief.ack.wrapping_sub(self.syn.is_some().into()));
+            let step = ahead(brief.ack, *highest);
+            *highest = highest.wrapping_add(step);
+            self.acknowledged_bytes += u64::from(step);
+        }
+    }
+}
+
+impl Count {
+    fn of(tap: &CapturedTap, max_connections: usize) -> Count {
+        let mut count = Count { connections: HashMap::default(), highest_hash: u64::MAX, span_us: None };
+        let (mut parser, mut packet) = (Parser::default(), Parsed::default());
+        for file in &tap.files {
+            file.look_at_frames(&tap.interfaces, |frame| {
+                if parser.parse_into(frame, &mut packet).is_ok() {
+                    count.add(&packet, tap.corrected(frame.time_us), max_connections);
+                }
+                true
+            });
+        }
+        count
+    }
+
+    fn add(&mut self, packet: &Parsed, time_us: u64, max_connections: usize) {
+        self.span_us.get_or_insert((time_us, time_us)).1 = time_us;
+        let Name { key_hash, sender } = Name::of(&packet.flow);
+        if key_hash <= self.highest_hash {
+            let (_, last_us, sides) =
+                self.connections.entry(key_hash).or_insert((time_us, 0, Default::default()));
+            *last_us = time_us;
+            sides[sender as usize].add(packet);
+        }
+        if self.connections.len() > max_connections {
+            self.highest_hash /= 2;
+            self.connections.retain(|&hash, _| hash <= self.highest_hash);
+        }
+    }
+}
+
+impl Connection {
+    fn side(&self, side: usize) -> impl Iterator<Item = (usize, &Sent)> {
+        self.sightings.iter().map(move |(tap, sides)| (*tap, &sides[side]))
+    }
+
+    fn has_one_opening(&self) -> bool {
+        let syns = |side| self.side(side).filter_map(|(_, sent)| sent.syn);
+        let is_single =
+            |side| syns(side).min() == syns(side).max() && self.side(side).all(|(_, sent)| !sent.is_reused);
+        syns(0).chain(syns(1)).next().is_some() && is_single(0) && is_single(1)
+    }
+
+    /// Whether this tap shows some of it, and whether another shows its opening.
+    fn passes(&self, tap: usize) -> (bool, bool) {
+        let shows_syn = |(other, sides): &(usize, [Sent; 2])| {
+            *other != tap && sides.iter().any(|sent| sent.syn.is_some())
+        };
+        (self.sightings.iter().any(|&(other, _)| other == tap), self.sightings.iter().any(shows_syn))
+    }
+
+    fn route_without(&self, left_out: Option<usize>) -> Look {
+        let shows_syn = |&(tap, sent): &(usize, &Sent)| Some(tap) != left_out && sent.syn.is_some();
+        let mut route =
+            [0, 1].map(|side| Vec::from_iter(self.side(side).filter(shows_syn).map(|(tap, _)| tap)));
+        route.sort_unstable();
+        Look::Route(route)
+    }
+
+    fn shortness_without(&self, left_out: Option<usize>) -> Look {
+        let side = |side| self.side(side).filter(|&(tap, _)| Some(tap) != left_out).map(|(_, sent)| sent);
+        Look::Short([(0, 1), (1, 0)].into_iter().any(|(own, other)| {
+            let shown_bytes: u64 = side(own).map(|sent| sent.bytes).sum();
+            side(other).any(|sent| sent.acknowledged_bytes > shown_bytes)
+        }))
+    }
+}
+
+impl Census {
+    /// Reads all files once more. `None` if one is a long pipe.
+    pub fn take(taps: &[CapturedTap], margin_us: u64) -> Option<Census> {
+        if !taps.iter().flat_map(|tap| &tap.files).all(|file| file.is_repeatable()) {
+            return None;
+        }
+        let max_connections = (CONNECTIONS / taps.len()).max(MIN_CONNECTIONS);
+        let counts: Vec<_> = taps.par_iter().map(|tap| Count::of(tap, max_connections)).collect();
+        let highest_hash = counts.iter().map(|count| count.highest_hash).min()?;
+        let spans_us = Vec::from_iter(counts.iter().map(|count| count.span_us.unwrap_or((u64::MAX, 0))));
+        let mut all = HashMap::<_, Connection>::default();
+        for (tap, count) in counts.into_iter().enumerate() {
+            let kept = count.connections.into_iter().filter(|&(hash, _)| hash <= highest_hash);
+            for (hash, (first_us, last_us, sides)) in kept {
+                let known = all.entry(hash).or_insert(Connection {
+                    hash,
+                    first_us,
+                    last_us,
+                    sightings: Vec::with_capacity(1),
+                });
+                (known.first_us, known.last_us) = (known.first_us.min(first_us), known.last_us.max(last_us));
+                known.sightings.push((tap, sides));
+            }
+        }
+        // Sound captures cut off the connections at their own edges too.
+        let from_us = spans_us.iter().map(|span_us| span_us.0).min()?.saturating_add(margin_us);
+        let until_us = spans_us.iter().map(|span_us| span_us.1).max()?.saturating_sub(margin_us);
+        let is_kept =
+            |own: &Connection| from_us <= own.first_us && own.last_us <= until_us && own.has_one_opening();
+        Some(Census { connections: all.into_values().filter(is_kept).collect(), spans_us })
+    }
+
+    pub fn starts_late(&self, tap: usize) -> bool {
+        self.is_missing(tap, |first_us, _| self.spans_us[tap].0.saturating_sub(first_us))
+    }
+
+    pub fn ends_early(&self, tap: usize) -> bool {
+        self.is_missing(tap, |_, last_us| last_us.saturating_sub(self.spans_us[tap].1))
+    }
+
+    /// `beyond_us` says how far a span of time reaches beyond the tap's, on the side in question.
+    fn is_missing(&self, tap: usize, beyond_us: impl Fn(u64, u64) -> u64) -> bool {
+        self.connections.iter().any(|connection| connection.passes(tap) == (true, true))
+            && (self.shows(tap, &beyond_us, |connection| connection.last_us, Connection::shortness_without)
+                || self.shows(tap, &beyond_us, |connection| connection.first_us, Connection::route_without))
+    }
+
+    /// Goes through the connections beyond the tap's time, the nearest first, until their `look` shows that it is missing
+    /// or that it is not. That is Wald's sequential probability ratio test. A look is settled by `settled_us`.
+    fn shows(
+        &self,
+        tap: usize,
+        beyond_us: impl Fn(u64, u64) -> u64,
+        settled_us: fn(&Connection) -> u64,
+        look: fn(&Connection, Option<usize>) -> Look,
+    ) -> bool {
+        let (mut tallies, mut beyond) = (HashMap::<Look, Tally>::default(), Vec::new());
+        // All within its time, those that would look different without it, and those that would be seen even so.
+        let (mut within, mut own, mut changed) = (0.0, 0.0, 0.0);
+        let (first_us, last_us) = self.spans_us[tap];
+        for connection in &self.connections {
+            if let beyond_us @ 1.. = beyond_us(connection.first_us, settled_us(connection)) {
+                beyond.push((beyond_us, connection));
+            } else if first_us <= connection.first_us && settled_us(connection) <= last_us {
+                let (with, (is_own, is_shared)) = (look(connection, None), connection.passes(tap));
+                within += 1.0;
+                if is_own
+                    && let without = look(connection, Some(tap))
+                    && without != with
+                {
+                    own += 1.0;
+                    changed += f64::from(is_shared);
+                    tallies.entry(without).or_default().more += f64::from(is_shared);
+                }
+                tallies.entry(with).or_default().usual += 1.0;
+            }
+        }
+        beyond.sort_unstable_by_key(|&(beyond_us, connection)| (beyond_us, connection.hash));
+        // A route is new about as often as one has been unique (Good and Turing), unless the tap's traffic has moved.
+        let unique = tallies.values().filter(|tally| tally.usual + tally.more == 1.0).count() as f64;
+        // The logarithm of the odds that it is missing, and the part of that which chance in the tallies may explain.
+        let (mut evidence, mut doubt, mut witnesses, mut stretch) = (0.0, 0.0, 0, 0.0);
+        for ((beyond_us, connection), passed) in beyond.into_iter().zip(1u32..).filter(|_| changed > 0.0) {
+            // How far it has come, as a multiple of the tap's time. By connections, a rise in all traffic is no evidence,
+            // and by time, neither is a rise in the share of some because the tap's own has ceased.
+            let reached = (f64::from(passed) / within).max(beyond_us as f64 / (last_us - first_us) as f64);
+            // Traffic varies, so half as many more will do.
+            evidence -= (reached - std::mem::replace(&mut stretch, reached)) * changed / 2.0;
+            let look = look(connection, None);
+            let is_route = matches!(look, Look::Route(_));
+            let Tally { usual, more, beyond } = tallies.entry(look).or_default();
+            *beyond += 1.0;
+            let known = *usual + *more;
+            if is_route && (known == 0.0 || *beyond > 2.0 * known * stretch + BUSY_DIRECTIONS as f64) {
+                evidence -= (own / 2.0 / (unique + 1.0)).ln_1p();
+            } else {
+                let weight = |usual: f64| (*more / 2.0 / usual).ln_1p();
+                evidence += weight(usual.max(1.0));
+                doubt += weight(usual.max(1.0)) - weight(*usual + usual.sqrt() + 1.0);
+                witnesses += usize::from(*more > 0.0);
+            }
+            if evidence < -ODDS.ln() {
+                return false;
+            } else if evidence - doubt > ODDS.ln() && witnesses >= BUSY_DIRECTIONS {
+                return true;
+            }
+        }
+        // Steady traffic does not cease by chance, so then the likelier explanation will do.
+        own * stretch >= STEADY_CONNECTIONS as f64
+            && (changed * stretch).min(witnesses as f64) >= BUSY_DIRECTIONS as f64
+            && evidence > 0.0
+    }
+}

@@ -1,0 +1,73 @@
+//! Finds the times at which two clocks disagree even after their correction, as they do on one side of a step.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::network::Offset;
+use super::pair::QUICK_US;
+use crate::sample::Sample;
+use crate::sieve::Role;
+
+/// Fewer in a row may be retransmissions whose originals the tap did not see.
+const MIN_RUN: usize = 4;
+/// A queue between two taps may hold a packet this much longer.
+const QUEUE_US: i64 = 750_000;
+
+/// A packet at one tap and its answer or copy at the other.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Witness {
+    /// At the tap with the lower number, and at the other.
+    times_us: [u64; 2],
+    agrees: bool,
+}
+
+/// The pairs of taps that have such times, and those times on the corrected clock.
+pub fn find(
+    samples: &[Sample],
+    offsets: &[Option<Offset>],
+    tolerance_us: i64,
+) -> impl Iterator<Item = ((usize, usize), Vec<Range<u64>>)> {
+    let correction =
+        |tap: usize| offsets[tap].as_ref().map_or((0, 0), |offset| (offset.ahead_us, offset.error_us.abs()));
+    let mut pairs = BTreeMap::<_, Vec<_>>::new();
+    super::for_each_match(samples, |(from, first), (to, second)| {
+        let [(from_us, from_error_us), (to_us, to_error_us)] =
+            [(from, first), (to, second)].map(|(tap, sighting)| {
+                let (ahead_us, error_us) = correction(tap);
+                (sighting.time_us.saturating_add_signed(-ahead_us), error_us)
+            });
+        let (delay_us, limit_us) =
+            (to_us as i64 - from_us as i64, tolerance_us + QUICK_US + from_error_us + to_error_us);
+        let is_copy = second.role == Role::Itself && second.is_distinct;
+        let is_impossible = delay_us < -limit_us || (is_copy && delay_us > limit_us + QUEUE_US);
+        // A slow answer says nothing.
+        if is_impossible || (second.is_prompt && delay_us <= limit_us) {
+            let times_us = if from < to { [from_us, to_us] } else { [to_us, from_us] };
+            pairs
+                .entry((from.min(to), from.max(to)))
+                .or_default()
+                .push(Witness { times_us, agrees: !is_impossible });
+        }
+    });
+    pairs
+        .into_iter()
+        .map(|(pair, witnesses)| (pair, spans_us(witnesses)))
+        .filter(|(_, spans_us)| !spans_us.is_empty())
+}
+
+/// Each reaches from the last witness that agrees to the next.
+fn spans_us(mut witnesses: Vec<Witness>) -> Vec<Range<u64>> {
+    witnesses.sort_unstable();
+    let (mut spans_us, mut end) = (Vec::new(), 0);
+    for run in witnesses.chunk_by(|a, b| a.agrees == b.agrees) {
+        let start = end;
+        end += run.len();
+        if !run[0].agrees && run.len() >= MIN_RUN {
+            let around = &witnesses[start.saturating_sub(1)..witnesses.len().min(end + 1)];
+            let times_us = || around.iter().flat_map(|witness| witness.times_us);
+            let from_us = times_us().min().filter(|_| start > 0).unwrap_or(0);
+            spans_us.push(from_us..times_us().max().filter(|_| end < witnesses.len()).unwrap_or(u64::MAX));
+        }
+    }
+    spans_us
+}

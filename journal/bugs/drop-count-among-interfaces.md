@@ -1,0 +1,13 @@
+# A frame's drop count marked too little when several interfaces were one tap
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** One interface dropped 60 s of frames and said so in `epb_dropcount`. 84 of 600 records were whole and wrong.
+
+**Cause.** The gap began at the tap's last frame, which was the other interface's.
+
+**Fix.** The first reading notes such drops, from their own interface's last frame, also in an earlier file. A long pipe tells them too late, as it does statistics, and the command fails.
+
+**Still open.** With `--live` the gap begins at the last frame of any interface.
+
+**Tests.** `gaps::a_frames_drop_count_…` and `gaps::such_a_drop_count_…` in `crates/analyze`.

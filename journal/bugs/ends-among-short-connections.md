@@ -1,0 +1,22 @@
+# A capture that started late or ended early among short connections had no gap
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** One of two captures lacked five of ten minutes. 2,999 of 6,000 records were whole and `one_way`. Generated traffic showed it too.
+
+**Cause.** The evidence came from the first 2,048 directions of each tap's start. It counted only if no connection was one-way before, and a late start did not use it.
+
+**Fix.** If a tap starts or ends over a second from the others and the older rules find nothing, `census.rs` reads all files again and keeps the same sample of connections at every tap.
+Those within the tap's time show how many would look different without it: short of acknowledged bytes, or opened past other taps only. A sequential test then goes
+through the connections beyond that time. The older rules stay for differences under a second, long connections and pipes.
+
+**Failed attempts.** Missing bytes alone did not show a tap in series. The routes alone called a route change a gap, until routes that are new or far too common counted against that.
+Marking every steady tap that was not shown to be quiet caught 4 more cuts, but marked 12 of 50 sets in which a tap's traffic had ceased. Now it marks none of those.
+
+**Cost.** One more reading, only where captures start or end apart. With the one for [clock steps](clock-steps-that-hide.md), 180 MB of which one file was cut took 1.3 to 1.6 s of CPU, not 0.9 s.
+Of 50 generated sets in which all of a tap's traffic moves to another that is in use, 11 more than before have a gap.
+
+**Limit.** A tap with few connections, or a small share that others show too, cannot be told from one whose traffic ceased. 15 cuts in 18 generated sets that were chosen for failing are still unmarked,
+with up to 89 records that differ, mostly in their taps and sightings.
+
+**Tests.** In `crates/analyze`: `ends::a_capture_that_starts_or_ends_between_…`, `ends::a_tap_in_series_…` and `ends::a_tap_whose_short_connections_…`.
