@@ -164,8 +164,8 @@ async fn join_and_serve(
         workers::spawn(index, Worker::new(&cluster, hash_key, budget_bytes), services.node.clone())
     });
     let state = services.consensus.state();
-    let foreign =
-        tokio::spawn(sink.clone().watch(move || state.borrow().0.current(), Peers::new(tls.clone())));
+    let current = move || state.borrow().0.current();
+    let foreign = tokio::spawn(sink.clone().watch(current, Peers::new(tls.clone()), sink::RENEWAL_INTERVAL));
     let _upkeep = upkeep::spawn(sink.clone(), services.node.clone())?;
     let driver = Driver {
         me,

@@ -1,6 +1,7 @@
 //! A node's use of the sink: publishing, and checking that the sink can be reached and is the same for all
 //! nodes.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -25,6 +26,8 @@ const LONGEST_ANSWER: Duration = Duration::from_secs(30);
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A rule that removes old files from the sink must never find a running node's mark old.
+pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 /// A sink that takes a probe may still refuse records, so it counts as down for this long after it did.
@@ -173,8 +176,13 @@ impl NodeSink {
     /// Makes up for a check that [`join`](Self::join) could not make, and returns only if that fails.
     ///
     /// Then notices a directory that goes away, and any sink that comes back, also while there is nothing to publish.
-    pub async fn watch(self, cluster: impl Fn() -> Arc<ClusterState>, mut peers: Peers) -> anyhow::Error {
-        let (sink, health, began) = (self.files(), &self.0.health, Instant::now());
+    pub async fn watch(
+        self,
+        cluster: impl Fn() -> Arc<ClusterState>,
+        mut peers: Peers,
+        renewal_interval: Duration,
+    ) -> anyhow::Error {
+        let (sink, began) = (self.files(), Instant::now());
         let mut limit = ANSWER_TIMEOUT;
         while !self.is_shared() {
             tokio::time::sleep(CHECK_INTERVAL).await;
@@ -196,6 +204,27 @@ impl NodeSink {
                 Err(error) => return error,
             }
         }
+        tokio::select! {
+            never = self.probe() => match never {},
+            never = self.renew_mark(renewal_interval) => match never {},
+        }
+    }
+
+    /// The marks keep a second cluster from being founded on this sink.
+    async fn renew_mark(&self, interval: Duration) -> Infallible {
+        loop {
+            tokio::time::sleep(interval).await;
+            // The probe writes the mark as well, when an outage ends.
+            if self.is_up()
+                && let Err(error) = self.write_mark().await
+            {
+                tracing::warn!("cannot renew this node's mark: {error:#}");
+            }
+        }
+    }
+
+    async fn probe(&self) -> Infallible {
+        let (sink, health) = (self.files(), &self.0.health);
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let failed_to_publish = health.lock().unwrap().failed_to_publish;
@@ -251,4 +280,45 @@ impl NodeSink {
 
 fn mark_text(mark: u64) -> String {
     format!("start {mark}")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use crosstap_config::{Config, Identity, NodeEntry};
+    use crosstap_net::Tls;
+
+    use super::*;
+    use crate::founding::NewSink;
+
+    #[tokio::test]
+    async fn a_running_node_renews_its_mark_so_that_no_cluster_is_founded_beside_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (name, address) = ("n1".to_owned(), "127.0.0.1:1".into());
+        let node = NodeEntry { name: name.clone(), site: "main".into(), address, voter: true, metrics: None };
+        crosstap_config::create(dir.path(), &Config { nodes: vec![node], ..Config::default() }).unwrap();
+        let config = Config::load(dir.path()).unwrap();
+        let mut peers = Peers::new(Tls::new(&config.credentials(&Identity::Node(name)).unwrap()).unwrap());
+        let cluster = Arc::new(crate::setup::genesis(&config));
+        let path = dir.path().join("records");
+        fs::create_dir_all(path.join("lost+found")).unwrap();
+        let (address, marker) = (path.to_str().unwrap().to_owned(), layout::marker_name(&[1; 16]));
+        let sink = NodeSink::open(&address, "n1", [1; 16], dir.path()).unwrap();
+        let new_sink = NewSink { address, marker, data_dir: dir.path().into() };
+        new_sink.clone().prepare().await.unwrap();
+        sink.write_mark().await.unwrap();
+        assert!(sink.check(&cluster, &mut peers, ANSWER_TIMEOUT).await.unwrap());
+
+        let mark = path.join(mark_path("n1"));
+        fs::remove_file(&mark).unwrap();
+        let interval = Duration::from_millis(10);
+        tokio::spawn(sink.watch(move || cluster.clone(), peers, interval));
+        let began = Instant::now();
+        while !mark.exists() {
+            assert!(began.elapsed() < LONGEST_ANSWER, "the mark was not renewed");
+            tokio::time::sleep(interval).await;
+        }
+        assert!(new_sink.prepare().await.unwrap_err().contains("a cluster has used the sink"));
+    }
 }
