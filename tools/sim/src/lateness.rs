@@ -165,6 +165,14 @@ mod tests {
     }
 
     #[test]
+    fn nodes_that_restart_over_and_over_count_their_files_from_their_first_upload() {
+        let cuts = Vec::from_iter((25..55).step_by(3).map(|at| (Kind::PowerCut, at, 0)));
+        let mut scenario = scenario(&cuts);
+        scenario.faults.iter_mut().for_each(|fault| fault.for_us = SECOND / 2);
+        assert_eq!(late_records(&scenario, since_last_batch).0, 0);
+    }
+
+    #[test]
     fn a_deadline_begins_on_time_though_one_node_hears_the_taps_late() {
         for kind in [Kind::Pause, Kind::Isolate, Kind::CutFromTaps, Kind::CutFromOneTap] {
             for (at, length) in [(20, 2), (16, 8), (14, 12)] {

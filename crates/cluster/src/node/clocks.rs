@@ -23,6 +23,8 @@ pub(crate) struct NodeClocks {
     /// The last vote in which this node's clock was not the only one.
     compared: Option<(u64, SteadyTime)>,
     started_at: Option<SteadyTime>,
+    /// The last vote had other clocks, at least half of the live taps' among them, and none disagreed.
+    is_undisputed: bool,
     nodes: BTreeMap<NodeId, RemoteClock>,
     taps: BTreeMap<LinkId, RemoteClock>,
 }
@@ -92,10 +94,22 @@ impl NodeClocks {
             // A node votes from its start, when it has heard nobody.
             previous_us: None,
         };
-        self.voted = vote(&sources.collect::<Vec<_>>(), &tie_breakers).map(|winner| (winner.time_us, now));
-        if self.nodes.len() + self.taps.len() > 1 {
+        let sources: Vec<_> = sources.collect();
+        self.voted = vote(&sources, &tie_breakers).map(|winner| (winner.time_us, now));
+        if sources.len() > 1 {
             self.compared = self.voted;
         }
+        let agrees = |source: &ClockSource| {
+            self.voted.is_some_and(|(time_us, _)| source.sample.wall_us.abs_diff(time_us) <= ROUND_TRIP_US)
+        };
+        self.is_undisputed = sources.len() > 1
+            && 2 * self.taps.len() >= cluster.taps.iter().filter(|tap| tap.is_live()).count()
+            && sources.iter().all(agrees);
+    }
+
+    /// Whether a node that has only just started need not wait for more clocks.
+    pub fn is_known_early(&self, now: SteadyTime) -> bool {
+        self.is_undisputed && self.started_at.is_some_and(|started_at| now < started_at + RECONNECT_US)
     }
 
     /// The wall clock by which deadlines begin and end. While the node hears no other clock, it runs on from the last
@@ -144,6 +158,7 @@ mod tests {
     use crosstap_timing::HEARTBEAT_US;
 
     use super::*;
+    use crate::state::{Feed, Tap};
 
     const EPOCH_US: u64 = 1_800_000_000 * SECOND;
 
@@ -180,6 +195,29 @@ mod tests {
         }
         errors_h.dedup();
         errors_h
+    }
+
+    #[test]
+    fn a_new_node_knows_the_time_once_half_of_the_live_taps_agree_with_it() {
+        let mut cluster = ClusterState::sample(&[0]);
+        let feed = Some(Feed { id: 1, live: true, took_over: false });
+        cluster.taps = vec![Tap { feed, until_us: None, ..cluster.taps[0].clone() }; 4].into();
+        let now = SteadyTime::ZERO;
+        let sample = |host, ahead_s: u64| {
+            let read = Now { steady: now, uptime_us: 0, wall_us: EPOCH_US + ahead_s * SECOND };
+            HostClock::new(ClockId { host, process: host }, read).sample(read)
+        };
+        let is_known = |taps_ahead_s: &[u64]| {
+            let mut clocks = NodeClocks::default();
+            clocks.handle_own(sample(99, 0), now);
+            clocks.handle_node(NodeId(0), Some(sample(99, 0)), now);
+            for (link, &ahead_s) in (0..).zip(taps_ahead_s) {
+                clocks.handle_tap(link, Some(sample(link, ahead_s)), now);
+            }
+            clocks.vote(&cluster, now);
+            clocks.is_known_early(now)
+        };
+        assert_eq!([&[][..], &[0], &[0, 0], &[0, 0, 60]].map(is_known), [false, false, true, false]);
     }
 
     #[test]

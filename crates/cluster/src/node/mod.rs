@@ -268,8 +268,10 @@ impl Node {
 
     fn poll_outbox(&mut self) {
         let now = self.cx.now;
-        // A node that has only just started knows no clock but its own.
-        let wall_us = || self.clocks.deadline_time_us(now).filter(|_| self.lags.has_heard(now));
+        // A node that has only just started knows no clock but its own. It must not wait longer than it has to: if it
+        // stops first, the file is written again and counts from then.
+        let is_known = self.lags.has_heard(now) || self.clocks.is_known_early(now);
+        let wall_us = || self.clocks.deadline_time_us(now).filter(|_| is_known);
         self.outbox.poll(&mut self.cx, &mut self.fetcher, wall_us);
     }
 }
