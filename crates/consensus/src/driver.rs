@@ -48,8 +48,8 @@ pub struct Local<M: Machine> {
 impl<M: Machine> Local<M> {
     pub fn new(name: Name, store: Store, tls: Tls, seeds: Vec<Peer>, founding: Founding) -> Self {
         Self {
+            dialer: Arc::new(Dialer::new(&name, tls, store.clone(), seeds)),
             name,
-            dialer: Arc::new(Dialer::new(tls, store.clone(), seeds)),
             store,
             gate: VoteGate::default(),
             founding,

@@ -155,7 +155,7 @@ impl<M: Machine> Consensus<M> {
         tokio::select! {
             biased;
             _ = self.ended() => {}
-            served = rpc::serve(&self.local, link) => if let Err(error) = served {
+            served = rpc::serve(&self.local, peer_name.as_ref(), link) => if let Err(error) = served {
                 tracing::debug!(peer = peer_name.as_ref(), %error, "a Raft link failed");
             }
         }

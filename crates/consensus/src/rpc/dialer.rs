@@ -1,6 +1,8 @@
 //! Sends requests to peers, each kind with its own timeouts.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crosstap_net::{Client, Pool, Reader, Service, Target, Tls, Writer};
@@ -10,12 +12,15 @@ use tokio::time::timeout;
 use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response};
 use crate::Peer;
 use crate::store::Store;
-use crate::types::{Name, decode, encode};
+use crate::types::{Address, Name, decode, encode};
 
 pub struct Dialer {
     pool: Pool,
     store: Store,
     pub seeds: Vec<Peer>,
+    own_address: Option<Address>,
+    /// Where peers have said that they are.
+    told: Mutex<BTreeMap<Name, Address>>,
 }
 
 impl Request {
@@ -34,8 +39,19 @@ impl Request {
 }
 
 impl Dialer {
-    pub fn new(tls: Tls, store: Store, seeds: Vec<Peer>) -> Self {
-        Self { pool: Pool::new(Client::new(tls, Service::Raft)), store, seeds }
+    pub fn new(me: &Name, tls: Tls, store: Store, seeds: Vec<Peer>) -> Self {
+        let own_address = seeds.iter().find(|seed| seed.name == me.as_str()).map(|seed| seed.address.clone());
+        let pool = Pool::new(Client::new(tls, Service::Raft));
+        Self { pool, store, seeds, own_address, told: Mutex::default() }
+    }
+
+    /// A wrong address does no harm: the others are still tried, and the certificate says who answers.
+    pub fn also_call(&self, peer: Name, address: Address) {
+        self.told().insert(peer, address);
+    }
+
+    fn told(&self) -> MutexGuard<'_, BTreeMap<Name, Address>> {
+        self.told.lock().expect("no panic happens under this lock")
     }
 
     /// Sends a request, perhaps twice, and returns the first response. Cancelling it closes the links in use.
@@ -52,7 +68,9 @@ impl Dialer {
     /// Tries the configured address beside the group's, so that a cluster can start after it has moved.
     fn target(&self, peer: &Name, address: &str) -> Target {
         let seeds = self.seeds.iter().filter(|seed| seed.name == peer.as_str());
-        seeds.fold(Target::new(peer.as_str(), address), |target, seed| target.or_at(&seed.address))
+        let told = self.told();
+        let others = seeds.map(|seed| seed.address.as_str()).chain(told.get(peer).map(Address::as_str));
+        others.fold(Target::new(peer.as_str(), address), Target::or_at)
     }
 
     async fn exchange(
@@ -60,8 +78,8 @@ impl Dialer {
         (mut reader, mut writer): (Reader, Writer),
         request: &Request,
     ) -> io::Result<(Answer, (Reader, Writer))> {
-        let cluster = self.store.image().cluster();
-        writer.send(&[encode(&Envelope { cluster, request })?]).await?;
+        let (cluster, address) = (self.store.image().cluster(), self.own_address.clone());
+        writer.send(&[encode(&Envelope { cluster, address, request })?]).await?;
         let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
         Ok((decode(&frame)?, (reader, writer)))
     }

@@ -14,7 +14,7 @@ pub use self::dialer::Dialer;
 pub use self::network::Network;
 pub use self::server::serve;
 use crate::boot::Report;
-use crate::types::{ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
+use crate::types::{Address, ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
 
 /// Bounds a snapshot, and so the size of the state.
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -22,6 +22,8 @@ const MAX_FRAME_BYTES: usize = 256 << 20;
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<R> {
     cluster: Option<ClusterId>,
+    /// Where the caller can be reached, by its own configuration.
+    address: Option<Address>,
     request: R,
 }
 

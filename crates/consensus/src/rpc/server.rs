@@ -9,12 +9,12 @@ use crate::driver::Local;
 use crate::types::{LogId, Snapshot, decode, encode};
 use crate::{Error, Machine, boot};
 
-pub async fn serve<M: Machine>(local: &Local<M>, link: Link) -> io::Result<()> {
+pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: Link) -> io::Result<()> {
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_FRAME_BYTES).await? {
         let answer = tokio::select! {
             biased;
-            answer = answer(local, decode(&frame)?) => answer,
+            answer = answer(local, caller, decode(&frame)?) => answer,
             // The caller has given up, or has broken the rule of one request at a time.
             _ = reader.recv(0) => break,
         };
@@ -24,8 +24,13 @@ pub async fn serve<M: Machine>(local: &Local<M>, link: Link) -> io::Result<()> {
 }
 
 /// A refusal completes the sentence "node NAME ...".
-async fn answer<M: Machine>(local: &Local<M>, Envelope { cluster, request }: Envelope<Request>) -> Answer {
+async fn answer<M: Machine>(local: &Local<M>, caller: &str, envelope: Envelope<Request>) -> Answer {
+    let Envelope { cluster, address, request } = envelope;
     let own_cluster = local.store.image().cluster();
+    // It takes a leader to change an address in the group, and electing one may take the voter that has moved.
+    if let Some(address) = address.filter(|_| cluster == own_cluster && local.leader.borrow().is_none()) {
+        local.dialer.also_call(caller.into(), address);
+    }
     let raft = match local.raft.get() {
         _ if cluster.zip(own_cluster).is_some_and(|(theirs, own)| theirs != own) => {
             Err("belongs to another cluster that was founded with the same credentials")

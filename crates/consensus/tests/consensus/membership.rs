@@ -87,6 +87,20 @@ fn a_voter_is_reached_at_its_new_address() {
 }
 
 #[test]
+fn one_of_two_voters_moves_while_the_other_holds_more_of_the_log() {
+    let mut cluster = Cluster::running(2, 0);
+    let old = fs::read(cluster.log_file(1)).unwrap();
+    cluster.add(0);
+    cluster.kill([1]);
+    fs::write(cluster.log_file(1), old).unwrap();
+    cluster.change_address(1);
+    cluster.seeds = cluster.peers.clone();
+    cluster.start([1]);
+    set_peers(&cluster, 0, &[0, 1], &[]);
+    cluster.converge(0..2);
+}
+
+#[test]
 fn a_cluster_that_moved_while_it_was_down_starts_from_its_configuration() {
     let mut cluster = Cluster::running(3, 0);
     cluster.kill(0..3);
