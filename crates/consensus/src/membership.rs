@@ -34,7 +34,7 @@ impl<M: Machine> Consensus<M> {
     }
 
     /// Resolves once the group does without this node's vote. A voter that [`Machine::peers`] no longer lists must
-    /// run until then, since the change of the group may itself need that vote.
+    /// run until then, since the change of the group may itself need that vote. A leader must also have a successor.
     pub async fn released(&self) {
         Boot::new(&self.local, false).await_release().await;
     }

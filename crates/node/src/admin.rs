@@ -83,8 +83,13 @@ async fn make_change(
     }
     // The operator may switch the node off as soon as this is answered.
     if let (Admin::RetireNode(name), Some(AdminOutcome::Done)) = (&command.change, outcome()) {
-        let mut voters = consensus.voters();
-        if timeout(RELEASE_WAIT, voters.wait_for(|voters| !voters.contains(name))).await.is_err() {
+        let (mut voters, mut leader) = (consensus.voters(), consensus.leader());
+        let released = async {
+            _ = voters.wait_for(|voters| !voters.contains(name)).await;
+            // A voter that starts needs the last leader's answer.
+            _ = leader.wait_for(|leader| leader.as_ref().is_some_and(|leader| leader != name)).await;
+        };
+        if timeout(RELEASE_WAIT, released).await.is_err() {
             return AdminReply::Unavailable(format!(
                 "node {name} is retired, but its vote is still needed; let it run"
             ));

@@ -47,6 +47,23 @@ fn three_voters_shrink_to_one_by_retiring_each_leader() {
 }
 
 #[test]
+fn the_last_voter_starts_alone_as_soon_as_the_leader_is_retired() {
+    let mut rig = start(3);
+    for turn in 0..2 {
+        assert_exports(&mut rig, turn);
+        let leader = wait(&mut rig, "have a leader", |status| status.is_leaders_view()).node;
+        succeed(&mut rig.command(&format!("admin drain-node {leader}")));
+        succeed(&mut rig.command(&format!("admin retire-node {leader}")));
+        // That kills it.
+        rig.cluster.nodes.retain(|node| node.name != leader);
+    }
+    rig.cluster.nodes[0].kill().unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    wait(&mut rig, "serve again", |status| status.ready);
+    assert_exports(&mut rig, 2);
+}
+
+#[test]
 fn a_voter_keeps_its_vote_while_another_is_down() {
     let mut rig = start(3);
     wait(&mut rig, "have all its voters", |status| status.may_restart);

@@ -21,7 +21,7 @@ use crate::driver::Local;
 use crate::machine::StateMachine;
 use crate::rpc::{Request, Response};
 use crate::store::Record;
-use crate::types::{Address, LogId, Membership, Name, Vote};
+use crate::types::{Address, LogId, Name, Vote};
 use crate::{Machine, Readiness};
 
 /// The pause between rounds is a tenth of the time since the boot, within these bounds.
@@ -204,12 +204,9 @@ impl<'a, M: Machine> Boot<'a, M> {
         self.judge(&poll).ok()
     }
 
-    /// Polls until a committed membership gives this node no vote. Its own log may never tell it that.
+    /// Polls until the group needs this node no longer. Its own log may never tell it that.
     pub async fn await_release(mut self) {
-        let me = &self.local.name;
-        let is_released =
-            |(group, committed): (&Membership, bool)| committed && !group.voter_ids().any(|name| name == *me);
-        while !self.poll().await.membership().is_ok_and(is_released) {
+        while !self.poll().await.is_released() {
             tokio::time::sleep(LONGEST_PAUSE).await;
         }
     }

@@ -128,12 +128,26 @@ impl Poll {
 
     /// The latest known leader, and everyone who has been voted for since.
     pub fn contenders(&self) -> BTreeSet<Name> {
-        let votes = || self.reports.values().filter_map(|report| report.vote.as_ref());
-        let leader = votes().filter(|vote| vote.committed).map(|vote| &vote.leader_id).max();
-        votes()
+        let leader = self.latest_leader().map(|vote| &vote.leader_id);
+        self.votes()
             .filter(|vote| Some(&vote.leader_id) >= leader)
             .map(|vote| vote.leader_id.node_id.clone())
             .collect()
+    }
+
+    fn votes(&self) -> impl Iterator<Item = &Vote> {
+        self.reports.values().filter_map(|report| report.vote.as_ref())
+    }
+
+    fn latest_leader(&self) -> Option<&Vote> {
+        self.votes().filter(|vote| vote.committed).max_by_key(|vote| &vote.leader_id)
+    }
+
+    /// Whether a committed membership gives this node no vote, and no booting voter would wait for it as the leader.
+    pub fn is_released(&self) -> bool {
+        let is_out = |group: &Membership| !group.voter_ids().any(|name| name == self.me);
+        self.membership().is_ok_and(|(group, committed)| committed && is_out(group))
+            && self.latest_leader().is_none_or(|vote| vote.leader_id.node_id != self.me)
     }
 
     /// Whether the others' highest vote is a leader's own, and a quorum of them knows of none higher. This node's
@@ -200,6 +214,19 @@ mod tests {
     fn a_voter_that_died_as_a_candidate_rejoins_while_another_is_down() {
         let floor = poll([RUNNING, RUNNING, (2, "n2", false, false), RUNNING]).floor().unwrap();
         assert_eq!(floor.vote, Some(Vote::new(2, "n2".into())));
+    }
+
+    #[test]
+    fn a_leader_that_has_left_the_group_is_released_only_once_it_is_succeeded() {
+        let is_released = |successor| {
+            let led = (1, "n2", true, true);
+            let mut poll = poll([successor, led, led, led]);
+            let group = Membership::new_with_defaults(vec![["n0".into()].into()], []);
+            poll.reports.values_mut().for_each(|report| report.membership = Some((group.clone(), true)));
+            poll.is_released()
+        };
+        let votes = [(1, "n2", true, true), (2, "n0", false, true), (2, "n0", true, true)];
+        assert_eq!(votes.map(is_released), [false, false, true]);
     }
 
     /// No safe rule passes this. The model has a history that looks the same, in which going on loses a commit.
