@@ -322,9 +322,7 @@ fn bursts() -> Vec<Frame> {
     frames
 }
 
-/// An open bug: see journal/bugs/clock-steps-that-hide.md.
 #[test]
-#[should_panic(expected = "a whole record is wrong")]
 fn a_step_that_hides_in_a_usual_silence_is_a_gap_though_the_captures_end_together() {
     let frames = bursts();
     assert_step_spoils_no_whole_record(&during(&frames, 0..285), &shifted(&frames, 1000), 215, -5 * SECOND);

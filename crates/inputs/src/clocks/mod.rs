@@ -94,8 +94,8 @@ pub fn align<R: EarlyReader>(
     (samples, early)
 }
 
-/// Makes gaps of the times at which corrected clocks disagree. A step after the samples makes the captures end apart,
-/// and then all of them is sampled.
+/// Makes gaps of the times at which corrected clocks disagree. The captures are sampled to their ends if those lie apart,
+/// as after a step, or if a tap has silences in which one could hide.
 fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<Offset>], tolerance_us: i64) {
     let find = |samples: &[Sample]| Vec::from_iter(discord::find(samples, offsets, tolerance_us));
     let latest_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0);
@@ -104,7 +104,9 @@ fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<
             .is_some_and(|last_us| tap.is_long_silence(latest_us - last_us, margin_us(tolerance_us as u64)))
     };
     let mut found = find(samples);
-    if taps.iter().any(ends_apart) {
+    let may_hide = samples.iter().any(|sample| !sample.is_whole)
+        && samples.iter().any(|sample| sample.longest_silence_us > margin_us(tolerance_us as u64));
+    if may_hide || taps.iter().any(ends_apart) {
         let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
         let take = |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, u64::MAX, max_sightings);
         let mut wholes: Vec<_> = taps.par_iter().map(take).collect();
