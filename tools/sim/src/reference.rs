@@ -21,6 +21,8 @@ pub struct Declarations {
     spans: Vec<Vec<(u64, Range<u64>)>>,
     /// Where the input ends, while all taps have ended.
     end_us: Option<u64>,
+    /// The latest that this has been. Retiring a tap that has finished can move it back.
+    latest_end_us: Option<u64>,
     /// From each such end until the tap that was declared after it begins.
     breaks_us: Vec<Range<u64>>,
 }
@@ -42,6 +44,7 @@ impl Declarations {
             }
             None => self.end_us = cluster.taps.iter().filter_map(|tap| tap.until_us).max(),
         }
+        self.latest_end_us = self.latest_end_us.max(self.end_us);
     }
 
     fn cover(&self, tap: usize, time_us: u64) -> bool {
@@ -127,8 +130,8 @@ impl Reference {
                 .records
         });
         let with_earlier_ends = with_earlier_ends.collect();
-        let ends_in_the_past =
-            world.raft.cluster.taps.iter().any(|tap| {
+        let ends_in_the_past = (!taps_stay && world.declarations.latest_end_us > end_us)
+            || world.raft.cluster.taps.iter().any(|tap| {
                 !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
             });
         let Kept { records, mut exporter } = track(Vec::new());
