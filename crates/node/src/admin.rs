@@ -65,16 +65,17 @@ async fn make_change(
         return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
     }
     let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
-    if let change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) =
-        command.change.clone()
-    {
-        match node.ask_afresh(move |node, since| node.risk_of(&change, since)).await {
-            None => return stopping(),
-            Some(Some(reason)) => {
-                return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
-            }
-            Some(None) => {}
+    let risk = match command.change.clone() {
+        change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) => {
+            node.ask_afresh(move |node, since| node.risk_of(&change, since)).await
         }
+        change @ Admin::RetireTap(_) => node.ask(move |node| node.risk_of(&change, node.now())).await,
+        _ => Some(None),
+    };
+    match risk {
+        None => return stopping(),
+        Some(Some(reason)) => return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason))),
+        Some(None) => {}
     }
     if outcome().is_none()
         && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(command.clone()))).await

@@ -65,7 +65,10 @@ impl Handle {
         self.ask(move |node| question(node, since)).await
     }
 
-    async fn ask<T: Send + 'static>(&self, question: impl FnOnce(&Node) -> T + Send + 'static) -> Option<T> {
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
         self.send(Event::Ask(Box::new(move |node| drop(reply.send(question(node))))));
         answer.await.ok()

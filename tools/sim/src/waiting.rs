@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use crosstap_protocol::admin::Admin;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::{DEFAULT_MAX_LAG_US, ELECTION_MAX_US, MILLISECOND, SECOND};
+use crosstap_timing::{DEFAULT_MAX_LAG_US, ELECTION_MAX_US, MILLISECOND, SECOND, SteadyTime};
 
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::workload::Workload;
@@ -295,4 +296,18 @@ fn a_backlog_at_a_tap_is_waited_for_until_max_lag_if_no_node_has_failed() {
     let acks = world.agents.iter().flat_map(|agent| &agent.acks);
     let refused: u32 = acks.filter(|ack| ack.status != AckStatus::Counted).map(|ack| ack.slice.packets).sum();
     assert_eq!(refused, 0);
+}
+
+#[test]
+fn a_tap_is_not_retired_as_of_a_time_long_past() {
+    let refusal = |max_lag_us| {
+        let scenario = scenario(max_lag_us, vec![fault(&(Kind::TapStall, None, 15, 90))]);
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run_until(90 * SECOND).unwrap();
+        let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
+        leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO)
+    };
+    assert!(refusal(600 * SECOND).is_some_and(|reason| reason.contains("would pass for whole")));
+    assert_eq!(refusal(DEFAULT_MAX_LAG_US), None);
 }
