@@ -15,17 +15,17 @@ it in a lab capture and in generated traffic. That rule no longer applies after 
 **A fault of the fix.** Fresh captures had a direction whose 17 losses after the tap all counted as spurious. A D-SACK above a hole is parsed with the end of the SACK block that holds it,
 and all up to there was counted. Such a D-SACK counts one segment again, as at 0209a84, which is too few if the receiver merged several. Test: `a_dsack_above_a_hole_…`.
 
-**Mixed sizes.** Its fixer found that a block of short retransmissions counted too few, and so could one of many full ones, as the MSS is kept rounded up. The right count needs
-their boundaries, and the state has only their number and bytes. `spurious_retransmissions` and `lost_after_tap` are now null if a block may hold more segments than it was counted for.
-That takes more unreported retransmissions than that count, and either a block so long that the rounding may cost a segment, or a short retransmission that another followed within 2 ms.
+**Open: mixed sizes.** Its fixer found that a block of short retransmissions counts too few, and so can one of many full ones, as the MSS is kept rounded up. The right count needs
+their boundaries, and the state has only their number and bytes. The error is less than the number of segments in such blocks.
 
-Asking only whether a short segment was ever resent failed: in generated traffic, 260 of the 800 directions with spurious retransmissions became null.
+**A fix that was undone.** For a while `spurious_retransmissions` and `lost_after_tap` turned null if a block might hold more segments than it was counted for, with up to 100 retransmissions.
+That hit 40 of 800 generated directions with spurious retransmissions, and 260 when it asked only whether a short segment was ever resent.
 
-**Open.** With over 100 retransmissions the estimate stands. A null would make reports take all the direction's earlier loss back from one minute, which hides that of others.
-`a_dsack_of_mixed_sizes_…_among_over_100_retransmissions` is expected to fail.
+An independent tester of the fixes showed what it did to reports. They book a null as nothing, so all of the direction's earlier loss was taken out of the current minute. A minute in which
+another connection lost 40 segments showed 0. At the 101st retransmission it all came back, as 102 for 40. The estimate had been off by 2.
 
-**Cost.** Two bits, stored like those for [IP IDs](random-ip-ids.md). About 40 of those 800 directions are null, though that traffic has no merged blocks. The gate's errors fall as much as
-those directions had, which is no gain.
+Booking the estimate and exporting the null would keep the minutes right, but reports would no longer add up to the records, which `verify` and the simulator check.
+A null from the D-SACK on, for good, would hide all of a long connection's later loss.
 
 **Tests.** `a_dsack_of_all_that_was_retransmitted_reports_every_segment`, `one_dsack_reports_all_the_segments_that_its_receiver_merged`, `a_repeated_syn_or_fin_does_not_make_a_dsack_report_more_segments`,
-`a_dsack_of_some_retransmissions_of_mixed_sizes_…`, `a_dsack_of_many_full_segments_…`, `a_dsack_among_mixed_sizes_…`.
+`a_dsack_among_mixed_sizes_…`, `a_dsack_of_mixed_sizes_leaves_earlier_loss_counted`. Expected failures: `a_dsack_of_some_retransmissions_…`, `a_dsack_of_many_full_segments_…`.

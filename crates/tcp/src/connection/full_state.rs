@@ -71,8 +71,7 @@ impl FullState {
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
             pair.sender.last_us = segment.short_time().long_before();
         }
-        let duplicates = pair.sender.duplicates_reported_by(segment, pair.peer);
-        let context = Context { rtt, ..pair.context(segment, duplicates.count, first_us, rules) };
+        let context = Context { rtt, ..pair.context(segment, first_us, rules) };
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
@@ -93,14 +92,10 @@ impl FullState {
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
         let timed_silence_us = segment.short_time() - pair.sender.last_timed_us();
-        let (copies_before, resent_before) = (pair.sender.copies(), pair.sender.traits.resent());
+        let copies_before = pair.sender.copies();
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
-        let is_copy = pair.sender.copies() != copies_before;
-        if !is_copy {
-            pair.note_duplicates(duplicates);
-        }
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
-        pair.sender.follow_jumps(segment, ack_jumps && !is_copy, pair.peer);
+        pair.sender.follow_jumps(segment, ack_jumps && pair.sender.copies() == copies_before, pair.peer);
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
         // Times on the old tap's clock cannot be combined with times on the new one's.
         if observed.moved {
@@ -117,7 +112,6 @@ impl FullState {
         let is_retransmission = pair.sender.stream.counters().retransmissions > retransmissions_before;
         if is_retransmission {
             pair.note_retransmission(segment);
-            pair.note_resent(segment, resent_before, &context);
         }
         // Karn's algorithm (RFC 6298, section 3), applied to the SYN.
         if segment.flags.any(Flags::SYN) && (is_retransmission || segment.marks.any(Marks::RESTAMPED)) {
@@ -159,7 +153,7 @@ impl FullState {
 
 impl PairMut<'_> {
     #[inline]
-    fn context(&self, segment: &Segment, duplicates: u32, first_us: ShortTime, rules: &Rules) -> Context {
+    fn context(&self, segment: &Segment, first_us: ShortTime, rules: &Rules) -> Context {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
         let silence_us = segment.short_time() - sender.last_us;
@@ -172,7 +166,7 @@ impl PairMut<'_> {
             lag_us: rules.lag_us(),
             rtt: self.rtt.estimate(),
             mss: sender.mss_towards(peer),
-            duplicates,
+            duplicates: sender.duplicates_reported_by(segment, peer),
             ack: peer.highest_ack(),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap

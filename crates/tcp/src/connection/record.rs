@@ -7,11 +7,7 @@ use crate::connection::handshake::handshake;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::rtt::RttStats;
 use crate::seq::MAX_JUMP;
-use crate::sequence::{CaptureLoss, Hole, Resent};
-
-/// With more retransmissions, one unsure D-SACK does not make their causes null. Reports would have to take all that
-/// they have booked of them back from one minute, and hide other connections' loss there.
-const MOST_WITHHELD: u32 = 100;
+use crate::sequence::{CaptureLoss, Hole};
 
 impl FullState {
     #[inline]
@@ -216,10 +212,6 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     // a D-SACK (RFC 2883, section 4). Both may be true of one segment, so the counts are not added.
     let dsacks = if peer.has(SeenFlags::FALSE_SACK) { 0 } else { peer.stream.counters().dsacks };
     let spurious = acks_seen.then(|| counters.spurious.max(dsacks).min(counters.retransmissions));
-    let may_be_more_spurious = sender.traits.resent() == Resent::Uncounted
-        && counters.retransmissions <= MOST_WITHHELD
-        && !peer.has(SeenFlags::FALSE_SACK)
-        && spurious < Some(counters.retransmissions);
     let capture_loss = acks_seen
         .then(|| capture_loss(sender, peer))
         .filter(|capture_loss| capture_loss.count == 0 || !full.may_have_passed_uncaptured(side));
@@ -240,8 +232,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         .saturating_add(is_declined.into());
     // Without the acknowledgements, nothing tells a segment that was lost from one that was retransmitted
     // spuriously.
-    let lost_after = Some(counters.repeats.saturating_sub(explained))
-        .filter(|&lost| lost == 0 || (acks_seen && !may_be_more_spurious));
+    let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
     let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
     // Between parallel taps, reordering looks just like a longer route or a later clock.
     let is_sprayed = sender.has(SeenFlags::SPRAYED) && !vantages.is_some_and(|vantages| vantages.in_series());
@@ -253,7 +244,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         taps,
         retransmissions: Some(counters.retransmissions),
         retransmitted_bytes: Some(counters.retransmitted_bytes),
-        spurious_retransmissions: spurious.filter(|_| !may_be_more_spurious),
+        spurious_retransmissions: spurious,
         reordered: (!is_sprayed).then_some(counters.reordered),
         unclassified: Some(counters.unclassified.saturating_add(unexplained)),
         gaps: capture_loss.map(|capture_loss| capture_loss.count),

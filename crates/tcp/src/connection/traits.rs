@@ -1,13 +1,12 @@
 //! An endpoint's MSS and what else is known of its habits, in the one byte that its state has room for.
 
 use crate::dedup::same_tap::MAX_IDS_APART;
-use crate::sequence::{Mss, Resent};
+use crate::sequence::Mss;
 
 const MSS: u8 = 0x0f;
 /// How many more packets must have an IP ID near the one before, until the IDs are believed to count.
 const ID_DOUBTS: u8 = 0x30;
 const ONE_ID_DOUBT: u8 = 0x10;
-const RESENT_SHIFT: u32 = 6;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traits(u8);
@@ -54,20 +53,5 @@ impl Traits {
     #[inline]
     pub fn ids_may_be_random(self) -> bool {
         self.0 & ID_DOUBTS != 0
-    }
-
-    #[inline(always)]
-    pub fn resent(self) -> Resent {
-        match self.0 >> RESENT_SHIFT {
-            0 => Resent::Plainly,
-            1 => Resent::ShortLast,
-            2 => Resent::ShortInRun,
-            _ => Resent::Uncounted,
-        }
-    }
-
-    #[inline(always)]
-    pub fn set_resent(&mut self, resent: Resent) {
-        self.0 = self.0 & (MSS | ID_DOUBTS) | (resent as u8) << RESENT_SHIFT;
     }
 }

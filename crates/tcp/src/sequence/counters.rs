@@ -60,12 +60,6 @@ impl Mss {
         u16::from(self.0) * Mss::UNIT
     }
 
-    /// A full segment has at least this much, after the rounding and 40 bytes of options. Ethernet's if it is unknown.
-    pub fn least_full_bytes(self) -> u32 {
-        let bytes = if self.0 == 0 { 15 * Mss::UNIT } else { self.bytes() };
-        bytes.saturating_sub(Mss::UNIT + 40).max(1).into()
-    }
-
     pub fn segments_in(self, bytes: u32) -> u32 {
         if self.0 == 0 { 1 } else { bytes.div_ceil(self.bytes().into()).max(1) }
     }

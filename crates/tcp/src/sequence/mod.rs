@@ -20,7 +20,6 @@ pub use self::cause::{
     LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, StreamFront, TICK_US, fits_timer,
 };
 pub use self::counters::{Mss, SequenceCounters, is_zero_window};
-pub use self::dsack::Resent;
 pub use self::holes::{CaptureLoss, Hole, HoleOpener};
 pub use self::loss_state::LossLanes;
 pub use self::observation::{Ack, Data, Observation};

@@ -433,29 +433,40 @@ fn a_dsack_of_all_that_was_retransmitted_reports_every_segment() {
 
 /// See `journal/bugs/w5-*.md`. The state keeps only the number and the bytes of the retransmissions.
 #[test]
+#[should_panic(expected = "counted Some(1) of 3")]
 fn a_dsack_of_some_retransmissions_of_mixed_sizes_is_counted_rightly_or_not_at_all() {
     let spurious = spurious_in_one_dsack(&[100, 37, 260, 80], 3);
     assert!(spurious.is_none_or(|count| count == 3), "counted {spurious:?} of 3");
 }
 
+/// See `journal/bugs/w5-*.md`. The MSS is kept rounded up.
 #[test]
+#[should_panic(expected = "counted Some(")]
 fn a_dsack_of_many_full_segments_is_counted_rightly_or_not_at_all() {
     let lens = [&[1_448; 60][..], &[300]].concat();
     for reported in 1..=60 {
         let spurious = spurious_in_one_dsack(&lens, reported);
         assert!(
             spurious == Some(reported as u32) || (spurious.is_none() && reported > 10),
-            "{spurious:?} of {reported}"
+            "counted {spurious:?} of {reported}"
         );
     }
 }
 
-/// See `journal/bugs/w5-*.md`.
+/// Reports would take all that they had booked of a count that turned null out of the current minute.
 #[test]
-#[should_panic(expected = "counted Some(1) of 3")]
-fn a_dsack_of_mixed_sizes_is_counted_rightly_or_not_at_all_among_over_100_retransmissions() {
-    let spurious = spurious_in_one_dsack(&[&[100, 37, 260][..], &[1_448; 98]].concat(), 3);
-    assert!(spurious.is_none_or(|count| count == 3), "counted {spurious:?} of 3");
+fn a_dsack_of_mixed_sizes_leaves_earlier_loss_counted() {
+    let lost = (0..20).flat_map(|at| {
+        let (ms, seq) = (50.0 + 500.0 * f64::from(at), 1_000 + 1_400 * at);
+        let sent = |ms| client(ms, "A", seq, 5_000, 1_400);
+        [sent(ms), sent(ms + 250.0), server(ms + 260.0, "A", 5_000, seq + 1_400, 0)]
+    });
+    let short =
+        |ms| (0..3).map(move |at| client(ms + f64::from(at) / 10.0, "A", 29_000 + 200 * at, 5_000, 200));
+    let report = server(20_260.0, "A", 5_000, 29_600, 0).sacking(29_000, 29_600, Marks::DSACK);
+    let c2s =
+        record(&after_handshake(lost.chain(short(20_000.0)).chain(short(20_250.0)).chain([report]))).c2s;
+    assert!(matches!(c2s.lost_after_tap, Some(20..=22)), "{c2s:?}");
 }
 
 #[test]
