@@ -6,11 +6,12 @@
 
 **Fix.** It no longer is if the names have consecutive counters of `tcpdump -C` or `dumpcap -b`. Connections that skip bytes, or appear in mid-stream, still make a gap.
 
-With other names it no longer is if the traffic ran out and began anew: over five connections were open at a time, all of the last 3 s closed, and the next file shows each one's opening.
-A missing file cuts at a chance moment, and would leave some open on both sides.
+**What cannot be known.** With other names, the same bytes come from a link that paused and from a rotation that lacks a file, if no connection spans the silence. Partial is the answer that is never wrong.
 
-**What cannot be known.** If connections come one at a time, the same bytes come from a link that paused and from a rotation that lacks a file. Partial is the answer that is never wrong.
+**A fix that was undone.** For a while it was no gap if many connections had all closed before the silence, and none was under way after it. The guess was that a missing file cuts at a chance moment,
+and leaves some open. An independent tester of the fixes showed that `tcpdump -G` cuts on the whole second, between the rounds of a poller. With one of five files missing, 1,200 of 6,000 records were whole and `one_way`.
+Asking that the traffic never ran out elsewhere would still fail for a job that runs once in each file.
 
-**Cost.** A missing file that no connection spans can be hidden by files that were renumbered by hand, or if the traffic paused at both of its ends, and nowhere else.
+**Cost.** Files that were renumbered by hand to look like one run can hide a missing one that no connection spans.
 
-**Tests.** `ends::a_counter_tells_a_pause_…`, `ends::a_pause_at_the_change_of_file_…` and `ends::a_silence_at_the_change_of_file_…` in `crates/analyze`.
+**Tests.** `ends::a_counter_tells_a_pause_…` and `ends::a_silence_at_the_change_of_file_…` in `crates/analyze`. Expected failure: `ends::a_pause_at_the_change_of_file_is_no_gap_without_a_counter`.

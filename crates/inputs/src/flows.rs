@@ -175,32 +175,6 @@ impl Flows {
         })
     }
 
-    /// Whether all connections have closed, though a cut at some chance moment would have left some open.
-    pub fn has_run_out(&self) -> bool {
-        // The first frames may be last ACKs, whose FINs came before them.
-        let is_last_ack = |own: &Direction| !own.opened && !own.has_data && own.first_us == own.last_us;
-        !self.is_full() && self.holds_for_all_of_many(|own| own.closed || is_last_ack(own))
-    }
-
-    /// Whether all connections show their opening, though such a cut would have hidden some.
-    pub fn has_begun_anew(&self) -> bool {
-        self.holds_for_all_of_many(|direction| direction.opened)
-    }
-
-    /// Whether several connections were open at a time on average, and one side of each passes `test`.
-    fn holds_for_all_of_many(&self, test: impl Fn(&Direction) -> bool) -> bool {
-        let Some((first_us, last_us)) = self.span_us else { return false };
-        let open_us =
-            self.directions.values().map(|direction| direction.last_us.saturating_sub(direction.first_us));
-        // A connection may have two directions.
-        open_us.map(u128::from).sum::<u128>()
-            > 2 * BUSY_DIRECTIONS as u128 * u128::from(last_us.saturating_sub(first_us))
-            && self
-                .directions
-                .iter()
-                .all(|(flow, own)| test(own) || self.directions.get(&flow.reversed()).is_some_and(&test))
-    }
-
     /// Makes room, if there is none, by forgetting the directions that have been silent for `span_us`.
     pub fn forget_silent(&mut self, span_us: u64) {
         let since_us = self.last_us().unwrap_or(0).saturating_sub(span_us);

@@ -1,6 +1,6 @@
 //! Tells a missing file in a rotation from a pause in the traffic.
 
-use crosstap_capture::{Interfaces, STEADY_US};
+use crosstap_capture::Interfaces;
 use crosstap_packet::{Parsed, Parser};
 
 use crate::flows::{Flows, ahead};
@@ -12,8 +12,7 @@ const UNUSUAL: u64 = 4;
 
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.
 ///
-/// If their counters say that `later` is the next, a silence alone is not enough. Nor is it if the traffic ran out
-/// before it, and began anew after it.
+/// If their counters say that `later` is the next, a silence alone is not enough.
 pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces, is_next: bool) -> bool {
     let (mut after, mut before, mut packet) = (Flows::default(), Flows::default(), Parsed::default());
     let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, 0);
@@ -25,15 +24,10 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
         frames += 1;
         frames < HEAD_FRAMES
     });
-    let (mut ending, ending_us) =
-        (Flows::default(), earlier.contents.order_of(interfaces).last_us.saturating_sub(STEADY_US));
     let earlier_capture = earlier.look_at_frames(interfaces, |frame| {
         last_us = frame.time_us;
         if parser.parse_into(frame, &mut packet).is_ok() {
             before.add_shared_with(&packet, frame.time_us, &after);
-            if frame.time_us >= ending_us {
-                ending.add(&packet, frame.time_us);
-            }
         }
         true
     });
@@ -60,7 +54,6 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
             });
     }
     let is_steady = before.improbable_silence_us().is_some_and(|improbable_us| silence_us > improbable_us);
-    let is_pause = is_next || (ending.has_run_out() && after.has_begun_anew());
     // One connection in a few may skip bytes that the network has just lost.
-    (skipped > 0 && 2 * skipped >= carried_on) || (is_unusual && (unexplained || (is_steady && !is_pause)))
+    (skipped > 0 && 2 * skipped >= carried_on) || (is_unusual && (unexplained || (is_steady && !is_next)))
 }
