@@ -9,7 +9,7 @@ for captures that stop under 0.1 s apart, for those of over 6 MiB, and for a sta
 lest captures that one command starts or stops be partial throughout.
 
 **Fix for the stop.** The gap still begins a second after the stop. If the run ends within that second, the connections with a packet after the stop are marked as the tracker
-finishes. The others are exactly those of captures that stop together. Nothing new is stored: the stop is a second before the time that the cluster state has already.
+finishes. The others are exactly those of captures that stop together. Nothing new is stored: the cluster state has the end of the feed and the start of the gap already.
 A mark so narrow needs little evidence, so for a large capture a silence four times its longest will do. A small one that provably stops over 0.1 s early has a gap at once.
 
 **Fix for the start.** From 0.1 s on, evidence that needs no clock counts. A tap shows a SYN or SYN-ACK, and none shows what the other side sent next, though the late tap has the rest.
@@ -17,6 +17,9 @@ Or five new connections answer what no tap shows, until the tap starts and never
 
 **Failed attempts.** Counting old connections among those five called a sparse tap late, in one of 28 generated sets.
 Beginning the gap at the last frame made all records of a short capture partial whenever one signal stopped two tools a few milliseconds apart.
+
+**A fault of the fix.** An independent tester of the fixes found that a large capture's mark began only when those four silences were over. After a lull of 0.1 s and a stop 1.3 s early, 40 records
+were whole and wrong that 0.3.0 had marked. The silence is still needed as evidence, but the mark now reaches back to the last packet. A stop within those four silences cannot be told from another lull, and marks nothing.
 
 **Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
 have partial records for their first `idle-timeout`.

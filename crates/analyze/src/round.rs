@@ -2,6 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
+use crosstap_conntrack::Stop;
 use crosstap_packet::TapId;
 use crosstap_slice::WINDOW_US;
 
@@ -27,8 +28,7 @@ pub struct Round {
     /// No later round has an item before this time. In the last round, the end of the feeds.
     pub horizon_us: u64,
     pub is_last: bool,
-    /// From when the taps that have ended in mid-traffic are missing, if the others go on.
-    pub missing_from_us: Vec<(TapId, u64)>,
+    pub stops: Vec<Stop>,
 }
 
 /// What a round has of one of the [`Steps`].
@@ -50,7 +50,8 @@ impl Round {
             // The horizon's own microsecond is split between rounds, since it may hold any number of packets.
             let taken = tap.inlet.queue().take_before(horizon_us.saturating_add((id <= last_id).into()));
             parts.extend(taken.into_iter().map(|part| (steps.at(part.span_us.start).start, id, part)));
-            round.missing_from_us.extend(tap.inlet.missing_from_us.map(|from_us| (id, from_us)));
+            let stop = |missing_from_us| Stop { tap: id, until_us: tap.inlet.end_us(), missing_from_us };
+            round.stops.extend(tap.inlet.missing_from_us.map(stop));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
         parts.sort_by_key(|&(step_us, ..)| step_us);

@@ -46,7 +46,7 @@ impl Shard {
             scratch.rooms.iter_mut().for_each(|room| room.runs.end_step());
         }
         if round.is_last {
-            self.tracker.finish_captures(round.horizon_us, round.missing_from_us.iter().copied(), out);
+            self.tracker.finish_captures(round.horizon_us, round.stops.iter().copied(), out);
         } else {
             self.tracker.advance(round.horizon_us, out);
         }

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
+use crosstap_slice::STOPPING_US;
 
 use crate::schedule::Timeouts;
 
@@ -26,6 +27,27 @@ pub(crate) struct FeedOutages {
     round_start_us: u64,
     /// The taps whose captures stopped just before the end, and when. Empty but while the tracker finishes.
     pub stops: Vec<(TapId, u64)>,
+}
+
+/// A capture that ended in mid-traffic. See [`STOPPING_US`].
+#[derive(Clone, Copy, Debug)]
+pub struct Stop {
+    pub tap: TapId,
+    /// The end of its feed, just after its last packet.
+    pub until_us: u64,
+    /// Its gap begins here, if the others go on for so long.
+    pub missing_from_us: u64,
+}
+
+impl Stop {
+    /// After when it may lack packets, if all feeds end at `end_us`.
+    pub(crate) fn time_us(&self, end_us: u64) -> Option<u64> {
+        // Only a silence that lasts beyond this is unusual. It then counts from its start.
+        let evident_us = self.missing_from_us.saturating_sub(STOPPING_US);
+        // One that is missing since long has had its gap, and may belong to an earlier replay.
+        let is_recent = self.missing_from_us.saturating_add(STOPPING_US) > end_us;
+        (is_recent && evident_us + 1 < end_us).then(|| evident_us.min(self.until_us.saturating_sub(1)))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

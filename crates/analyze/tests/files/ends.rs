@@ -85,6 +85,18 @@ fn a_long_capture_that_stops_under_a_second_early_is_missing_meanwhile() {
 }
 
 #[test]
+fn a_long_capture_that_had_a_lull_is_missing_from_its_last_packet_on() {
+    let lull_us = 490_000;
+    let (a, b) = split(&[downloads(0, 4, 300), shifted(&downloads(4, 18, 300), lull_us)].concat());
+    for early_us in [700_000, 950_000] {
+        let b = before(&b, 17 * SECOND - early_us);
+        let (run, stop_us) = (two_taps(&before(&a, 17 * SECOND), &b), b.last().unwrap().time_us);
+        let later = Vec::from_iter(run.records.iter().map(|record| record.last_seen_us > stop_us as u64));
+        assert_eq!(run.partial(), later);
+    }
+}
+
+#[test]
 fn a_capture_that_starts_under_a_second_late_is_missing_meanwhile() {
     let (a, b) = split(&downloads(0, 16, 20));
     assert_none_is_whole_and_one_way(&two_taps(&a, &b[before(&b, 950_000).len()..]));

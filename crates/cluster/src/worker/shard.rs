@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
+use crosstap_conntrack::{Output, Schedule, Scratch, Stop, Tracker};
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, Record};
@@ -182,12 +182,10 @@ impl Shard {
         }
         if let Some(end_us) = end_us {
             self.changed |= self.open_connections() > 0;
-            let missing_from_us = (0..).zip(taps).filter_map(|(id, tap)| Some((id, tap.missing_from_us?)));
-            self.tracker.finish_captures(
-                if end_us > analysed_us { end_us } else { to_us },
-                missing_from_us,
-                out,
-            );
+            let stops = (0..).zip(taps).filter_map(|(id, tap)| {
+                Some(Stop { tap: id, until_us: tap.until_us?, missing_from_us: tap.missing_from_us? })
+            });
+            self.tracker.finish_captures(if end_us > analysed_us { end_us } else { to_us }, stops, out);
             self.ended = true;
         }
         self.tracker.advance(to_us, out);
