@@ -21,6 +21,9 @@ Beginning the gap at the last frame made all records of a short capture partial 
 **A fault of the fix.** An independent tester of the fixes found that a large capture's mark began only when those four silences were over. After a lull of 0.1 s and a stop 1.3 s early, 40 records
 were whole and wrong that 0.3.0 had marked. The silence is still needed as evidence, but the mark now reaches back to the last packet. A stop within those four silences cannot be told from another lull, and marks nothing.
 
+The same tester stopped small generated captures 0.7 s early, and 3 of 12 sets still had wrong whole records, since none of their busy directions was answered after the stop.
+A small capture in mid-traffic now gets the narrow mark too, once the others go on for more than twice `max-skew`. That leaves 1 of the 12, at 200 packets a second.
+
 **Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
 have partial records for their first `idle-timeout`.
 

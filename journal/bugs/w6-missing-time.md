@@ -24,5 +24,9 @@ A route that returned to a tap which had it before was not seen to be taken over
 for a sprayed tap that has stopped, but its numbers are not. A direction is on a detour if another tap leaps over most of its bytes, or acknowledgements, in one step.
 That holds for the detour's start too. Only the longest leap is kept, so a second, shorter detour of the same connections over another tap is not seen.
 
+An independent tester of the fixes found that an ordinary ACK passed for such a leap. A tap in series that started 60 s late had no gap, and 300 of 600 records were whole and lacked its sightings.
+The leap must now be longer than any at the supposed detour. 0.3.0 had a sibling: a connection that ended at both taps within a second was taken to have moved from one to the other.
+It must now go on at the new tap, in its numbers or for over a second. Test: `gaps::a_tap_in_series_that_starts_late_…`.
+
 ## Tests
 In `crates/analyze`: `gaps::an_early_end_among_short_connections_…`, `gaps::an_idle_spell_…`, `gaps::a_route_change_is_no_gap_though_…`, `gaps::a_route_that_returns_…`, `gaps::a_detour_…`, `clocks::an_idle_spell_…` and `gaps::a_loss_after_the_last_packet_…`.

@@ -112,7 +112,11 @@ impl AlignedSamples<'_> {
             self.sightings(*id).any(|(other, seen)| {
                 let left_us = self.time_us(other, seen.last_us);
                 let watched_us = self.samples[other].flows.last_us().map_or(0, |us| self.time_us(other, us));
-                let has_left = left_us <= self.time_us(tap, own.first_us) + self.margin_us
+                // One that ends alike at both taps has not moved from one to the other.
+                let goes_on =
+                    own.goes_beyond(seen) || self.time_us(tap, own.last_us) > left_us + self.margin_us;
+                let has_left = goes_on
+                    && left_us <= self.time_us(tap, own.first_us) + self.margin_us
                     && (self.samples[other].is_whole || watched_us > first_us + self.margin_us);
                 other != tap && (has_left || own.is_detour_of(seen))
             })
@@ -212,7 +216,7 @@ impl AlignedSamples<'_> {
             || self.leaves_orphans(tap, end_us)
         {
             if self.is_seen_past(end_us + TOGETHER_US) { End::Early } else { End::CutOff }
-        } else if (self.is_seen_past(end_us + self.margin_us)
+        } else if (self.is_seen_past(end_us + self.tolerance_us.max(TOGETHER_US))
             || self.samples.iter().any(|sample| !sample.is_whole))
             && busy.iter().filter(|(id, _)| is_cut_off(id)).count() >= BUSY_DIRECTIONS
             && is_minority(busy.iter().map(|(id, own)| is_rerouted(id, own)))

@@ -69,16 +69,23 @@ pub fn ahead(a: u32, b: u32) -> u32 {
 }
 
 impl Direction {
-    /// Whether `other`, the same direction at another tap, has leapt over most of this one's numbers at once.
+    /// Whether `other`, the same direction at another tap, has leapt over most of this one's numbers at once. A leap
+    /// that this tap saw too is the sender's own.
     pub fn is_detour_of(&self, other: &Direction) -> bool {
         let is_leapt = |(from, to): (u32, u32), leap: u32, landing: u32| {
             let outside = u64::from(ahead(landing.wrapping_sub(leap), from)) + u64::from(ahead(to, landing));
             2 * outside < u64::from(ahead(to, from))
         };
-        (other.longest_skip > 0
+        (other.longest_skip > self.longest_skip
             && is_leapt((self.lowest_seq, self.next_seq), other.longest_skip, other.skipped_to))
-            || (other.longest_ack_step > 0
+            || (other.longest_ack_step > self.longest_ack_step
                 && self.acks.is_some_and(|acks| is_leapt(acks, other.longest_ack_step, other.stepped_to)))
+    }
+
+    /// Whether it has sent or acknowledged more than `other`, the same direction at another tap.
+    pub fn goes_beyond(&self, other: &Direction) -> bool {
+        ahead(self.next_seq, other.next_seq) > 0
+            || self.acks.is_some_and(|(_, own)| other.acks.is_none_or(|(_, seen)| ahead(own, seen) > 0))
     }
 
     #[inline(always)]

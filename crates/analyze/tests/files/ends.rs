@@ -102,6 +102,20 @@ fn a_capture_that_starts_under_a_second_late_is_missing_meanwhile() {
     assert_none_is_whole_and_one_way(&two_taps(&a, &b[before(&b, 950_000).len()..]));
 }
 
+/// Nothing answers this tap's packets, so only its own silence shows the stop.
+#[test]
+fn a_busy_capture_that_stops_early_by_more_than_clocks_explain_marks_what_came_meanwhile() {
+    let frames = downloads(0, 16, 20);
+    let half =
+        |half| Vec::from_iter(frames.iter().filter(|f| (f.data[35] ^ f.data[37]) % 2 == half).cloned());
+    let long = Vec::from_iter((0..10).flat_map(|at| download(100 + at, i64::from(at) * 5_000, 400, 50_000)));
+    let mut b = before(&[half(1), long].concat(), 14_300_000);
+    b.sort_by_key(|frame| frame.time_us);
+    let (run, stop_us) = (two_taps(&before(&half(0), 15 * SECOND), &b), b.last().unwrap().time_us);
+    let later = Vec::from_iter(run.records.iter().map(|record| record.last_seen_us > stop_us as u64));
+    assert_eq!(run.partial(), later);
+}
+
 /// An open bug: see journal/bugs/captures-that-stop-apart.md.
 #[test]
 #[should_panic(expected = "a record is whole and one-way")]

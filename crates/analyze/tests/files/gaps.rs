@@ -90,6 +90,25 @@ fn a_detour_of_many_connections_is_no_gap_but_a_sprayed_tap_that_stops_is() {
 }
 
 #[test]
+fn a_tap_in_series_that_starts_late_is_no_detour_or_new_route() {
+    // One ACK covers most of what it sees, or the connections end as soon as it sees them.
+    for segments in [3, 1] {
+        let one = |at: u16| {
+            let mut frames = download(20_000 + at, i64::from(at) * 10_000, segments, 3 * SECOND);
+            (segments == 3).then(|| frames.remove(6));
+            frames
+        };
+        let mut frames = Vec::from_iter((0..200).flat_map(one));
+        frames.sort_by_key(|frame| frame.time_us);
+        let (acks, data) = split(&frames);
+        let mut behind = shifted(&during(&acks, 3..99), 2_000);
+        behind.iter_mut().for_each(|frame| frame.data[22] -= 1);
+        let run = Folder::of(&[("a", pcap(&acks)), ("b", pcap(&behind)), ("c", pcap(&data))]).run("a b c");
+        assert!(!run.partial().contains(&false), "{segments} segments");
+    }
+}
+
+#[test]
 fn a_missing_file_is_a_gap_whatever_the_names() {
     let frames = &generated("carrier,taps=1,pps=1k,duration=90s")[0];
     let (early, late) = (pcap(&during(frames, 0..40)), pcap(&during(frames, 45..90)));
