@@ -12,10 +12,12 @@ restarted the clock of the rule for standing shards, though no other node missed
 so an operator who has mended the node need not wait long. A silent tap excuses a shard only if most nodes miss it, or most have missed some tap within a minute,
 as on a full network (`controller/tap_monitor.rs`).
 
+**A first attempt** counted failures only on the leader. But such a link also changes the leader every few seconds, so now every voter counts.
+
 **Result.** Four runs of 100 s at once on four busy cores: no record late or partial, and worst delays of 21.2, 24.5, 25.7 and 26.9 s.
 
 **Cost.** After repeated failures the other nodes carry a node's load for up to two minutes longer, and a drain that has only that node to go to waits as long.
-It still takes the shards of a node that dies. Only the leader keeps the count, so a new leader starts at 3 s.
+It still takes the shards of a node that dies.
 
 **Tests.** `probation_grows_while_failures_recur` and `a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_taps`. The second replaces
 an assertion that one node's word for a silent tap excuses it.

@@ -111,6 +111,13 @@ impl Controller {
     }
 
     pub fn tick(&mut self, cluster: &ClusterState, leading: bool, now: SteadyTime) -> Vec<Command> {
+        // A bad link also makes the leader change, and the next one must know of the node's probation.
+        let counts = cluster.shard_counts();
+        for (node, member) in cluster.nodes() {
+            if let Some(monitor) = self.nodes.get_mut(&node) {
+                monitor.follow(member.epoch, counts[node.index()] > 0, now);
+            }
+        }
         let hears_quorum = self.hears_quorum(now);
         if leading {
             self.leadership.handle_hearing(hears_quorum, now);
@@ -248,7 +255,6 @@ impl Controller {
             let was_owner_in =
                 std::mem::replace(&mut monitor.owner_in, (counts[index] > 0).then_some(member.epoch));
             if counts[index] == 0 && was_owner_in.is_some_and(|epoch| epoch != member.epoch) {
-                monitor.handle_takeover(now);
                 // No symptom shows sooner than this, so a node that fails until then had failed before.
                 if now >= self.cool_down.end {
                     self.cool_down.start = now + self.failure_timeout_us + CUT_OFF_US;

@@ -23,6 +23,8 @@ pub struct NodeMonitor {
     longest_commit: (u64, SteadyTime),
     /// Its epoch, while it has shards.
     pub owner_in: Option<u64>,
+    /// The same, but kept up to date while this node does not lead.
+    followed_in: Option<u64>,
     /// When it was last seen fenced.
     pub down_at: SteadyTime,
     /// What was wrong with it at the last diagnosis, for the log.
@@ -118,8 +120,12 @@ impl NodeMonitor {
             .map(|last_report| &last_report.report)
     }
 
-    /// It was fenced, and its shards have gone to others.
-    pub fn handle_takeover(&mut self, now: SteadyTime) {
+    /// Notes from the cluster state when it has been fenced, and its shards have gone to others.
+    pub fn follow(&mut self, epoch: u64, has_shards: bool, now: SteadyTime) {
+        let was_owner_in = std::mem::replace(&mut self.followed_in, has_shards.then_some(epoch));
+        if has_shards || was_owner_in.is_none_or(|before| before == epoch) {
+            return;
+        }
         let earlier_us = self.earned_probation_us(now);
         let probation_us = earlier_us.map_or(PROBATION_US, |us| MAX_PROBATION_US.min(us * PROBATION_FACTOR));
         self.last_failure = Some((now, probation_us));
@@ -196,7 +202,8 @@ mod tests {
         let at = |after_s| SteadyTime::from_micros((second + after_s) * SECOND);
         let symptoms =
             |gone| Symptoms { gone, booted: true, cut_off: false, out_of_date: false, slow: false };
-        monitor.handle_takeover(at(0));
+        monitor.follow(second, true, at(0));
+        monitor.follow(second + 1, false, at(0));
         monitor.diagnose(symptoms(true), at(0));
         monitor.handle_report(Report { process, ..Report::default() }, None, at(1));
         (1..)
