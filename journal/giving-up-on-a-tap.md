@@ -46,7 +46,7 @@ below is one edit of the code, run on 300 simulated seeds by `tools/sim/planted-
 
 **A dead agent is told from a cut by what comes before the link closes.** A process that dies is heard until its kernel
 closes the link. A cut or a stall is silent for the 5 s of the link's timeout first. So no goodbye message is needed, and
-SIGKILL is handled like SIGTERM. Giving up takes 3 s, in which an agent that only lost its links would have new ones.
+SIGKILL is handled like SIGTERM. ([Not every cut is silent](bugs/reset-taken-for-a-dead-agent.md), as it turned out.) Giving up takes 3 s, in which an agent that only lost its links would have new ones.
 
 **Being given up on needs no new state.** A tap is given up on while its waiver is beyond both its watermark and every
 shard's position. A restarted node reads that from the ledger, and does not wait another 30 s.

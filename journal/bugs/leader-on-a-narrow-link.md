@@ -18,6 +18,11 @@ leader's start. With a limit of 1.5 s, the worst delay was 29 to 34 s on a very 
 **Result.** With 1 s, three nodes, and the leader's uplink at 300 kbit/s for 40 s, three runs had no late or partial record among 12,555.
 Their worst delays were 23.8, 26.8 and 25.6 s. Until the leader steps down, proposals that are repeated every 500 ms still pile up in its log. That was left as it is.
 
+With five nodes, one run took 24.3 s, and one with large packets dropped 21.5 s.
+
+**Narrow towards the leader,** 99 records were still late (32.2 s). Its entries went out in time, so it stayed, fenced itself twice and a healthy node once, and all commits still
+came in over its link. Now a leader that is fenced also steps down (`node/follow.rs`). Two runs then had none late, with 20.7 and 22.0 s.
+
 **Cost.** A needless change of leader is possible where commits take over a second. Not measured.
 
-**Tests.** The three in `backlog.rs`, and `a_commit_that_waited_for_the_last_leader_excuses_no_slow_one_once_it_is_over`.
+**Tests.** The three in `backlog.rs`, the simulator's `a_leader_that_is_fenced_leaves_its_office`, and `a_commit_that_waited_for_the_last_leader_excuses_no_slow_one_once_it_is_over`.

@@ -225,7 +225,8 @@ impl<'a> Supervisor<'a> {
             history.append([Event::End { counters: counters.clone(), wall_us: wall_us() }]);
             result = result.and(history.check());
         }
-        if !shared.hello.live && counters.refused > 0 {
+        // A live tap that was given up on for a while has still done its work.
+        if counters.refused > 0 && (!shared.hello.live || counters.counted == 0) {
             result = result.and(Err(anyhow!(
                 "{} packets were refused, because the cluster is already past their time or has a stopped \
                  shard (see `crosstap status`); older traffic needs a new cluster, or `crosstap analyze`",

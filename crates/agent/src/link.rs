@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_net::{Link, Reader, Retry, Session, Target, Writer};
-use crosstap_protocol::messages;
+use crosstap_protocol::messages::{self, ToNode};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -72,6 +72,7 @@ impl Session for NodeSession {
             state.buffer.handle_connected(node);
             state.buffer.nodes()[node].name.clone()
         };
+        let port = link.local_port();
         let ((reader, writer), heard) = (link.split(), Notify::new());
         let handle_heard = || {
             heard.notify_one();
@@ -81,7 +82,7 @@ impl Session for NodeSession {
         };
         let error = tokio::select! {
             Err(error) = receive(shared, node, reader, transit_us, handle_heard) => error,
-            Err(error) = transmit(shared, node, writer, &heard) => error,
+            Err(error) = transmit(shared, node, writer, port, &heard) => error,
         };
         let mut state = shared.state.lock();
         state.buffer.handle_disconnected(node);
@@ -120,7 +121,14 @@ async fn receive(
 }
 
 /// Asks for a message only when the last one has left, so that a slow node's backlog stays in the buffer.
-async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Notify) -> io::Result<()> {
+async fn transmit(
+    shared: &Shared,
+    node: usize,
+    mut writer: Writer,
+    port: io::Result<u16>,
+    heard: &Notify,
+) -> io::Result<()> {
+    writer.send(&ToNode::Origin { port: port? }.encode()).await?;
     let mut pushed = shared.pushed.subscribe();
     loop {
         match shared.poll_transmit(node) {

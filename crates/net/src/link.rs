@@ -13,9 +13,20 @@ pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 pub struct Link(pub(crate) Box<Stream>);
 
 impl Link {
+    pub fn local_port(&self) -> io::Result<u16> {
+        Ok(self.0.get_ref().0.local_addr()?.port())
+    }
+
+    pub fn peer_port(&self) -> io::Result<u16> {
+        Ok(self.0.get_ref().0.peer_addr()?.port())
+    }
+
     pub fn split(self) -> (Reader, Writer) {
         let (read, write) = tokio::io::split(self.0);
-        (Reader { stream: read, header: [0; 4], header_bytes: 0, body: Vec::new() }, Writer { stream: write })
+        (
+            Reader { stream: read, header: [0; 4], header_bytes: 0, body: Vec::new(), is_finished: false },
+            Writer { stream: write },
+        )
     }
 }
 
@@ -24,16 +35,22 @@ pub struct Reader {
     header: [u8; 4],
     header_bytes: usize,
     body: Vec<u8>,
+    is_finished: bool,
 }
 
 impl Reader {
+    /// Whether the peer has called [`Writer::finish`]. Nothing on the way can feign that.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
     /// How much of the next frame has been read by calls that were cancelled.
     pub fn partial_bytes(&self) -> usize {
         self.body.len()
     }
 
     /// Reads and forgets all that comes, until the peer closes the link.
-    pub async fn discard(mut self) -> io::Result<()> {
+    pub async fn discard(&mut self) -> io::Result<()> {
         self.body = Vec::new();
         tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
     }
@@ -47,7 +64,11 @@ impl Reader {
             || io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the link within a frame");
         while self.header_bytes < self.header.len() {
             let read = match self.stream.read(&mut self.header[self.header_bytes..]).await {
-                // Frames carry their length, so TLS's own closing message adds nothing.
+                Ok(0) => {
+                    self.is_finished = true;
+                    0
+                }
+                // Frames carry their length, so they are whole without TLS's own closing message.
                 Err(error) if error.kind() == ErrorKind::UnexpectedEof => 0,
                 read => read?,
             };

@@ -89,7 +89,7 @@ impl Driver {
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::Input(input) => {
-                if let Input::TapClosed { link } = input {
+                if let Input::TapClosed { link, .. } = input {
                     self.taps.remove(&link);
                 }
                 self.handle(input);

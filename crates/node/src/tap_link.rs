@@ -3,6 +3,7 @@
 //! A key that has leaked still makes links after its tap is retired. So until the node has welcomed the feed, a link
 //! gets small frames at a slow pace, and not for long.
 
+use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -43,7 +44,9 @@ pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
         tracing::debug!(tap = name, "turned a link away: too many wait for a welcome");
         return Ok(());
     };
-    let (reader, writer) = link.split();
+    let peer_port = link.peer_port()?;
+    let (mut reader, writer) = link.split();
+    let mut origin_port = peer_port;
     let (outbound, messages) = mpsc::channel(TAP_BACKLOG);
     node.send(Event::TapOpened { link: id, name: name.into(), outbound });
     let standing = watch::Sender::new(Standing::Unknown);
@@ -56,19 +59,28 @@ pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
             sleep(STRANGER_TIMEOUT).await;
         }
     };
-    let result = tokio::select! {
-        result = read(name, id, reader, standing.subscribe(), node) => result,
-        result = write(writer, messages, &standing) => result,
-        () = expire => Ok(()),
+    let (is_drained, result) = tokio::select! {
+        result = read(name, id, &mut reader, &mut origin_port, standing.subscribe(), node) => (result.is_ok(), result),
+        result = write(writer, messages, &standing) => (false, result),
+        () = expire => (false, Ok(())),
     };
-    node.input(Input::TapClosed { link: id });
+    let by_agent = reader.is_finished() || is_closed_by_host(is_drained, &result, origin_port == peer_port);
+    node.input(Input::TapClosed { link: id, by_agent });
     result
+}
+
+/// Whether the agent's host has closed a link, as it does for a dying process. A reset is no such sign, since a firewall
+/// sends those for a live agent. Nor is the close of a link that is not direct: the proxy may have stopped.
+fn is_closed_by_host(is_drained: bool, result: &anyhow::Result<()>, is_direct: bool) -> bool {
+    let kind = result.as_ref().err().and_then(|error| error.downcast_ref()).map(io::Error::kind);
+    is_direct && (is_drained || matches!(kind, Some(ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe)))
 }
 
 async fn read(
     name: &str,
     id: LinkId,
-    mut reader: Reader,
+    reader: &mut Reader,
+    origin_port: &mut u16,
     mut standing: watch::Receiver<Standing>,
     node: &Handle,
 ) -> anyhow::Result<()> {
@@ -81,7 +93,10 @@ async fn read(
             frame = reader.recv(STRANGER_FRAME_BYTES) => frame.context("before its welcome")?,
         };
         let Some(frame) = frame else { return Ok(()) };
-        node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
+        match ToNode::decode(&frame)? {
+            ToNode::Origin { port } => *origin_port = port,
+            message => node.input(Input::FromTap { link: id, message }),
+        }
         frames += 1;
         if frames > UNPACED_FRAMES {
             sleep(STRANGER_PACE).await;
@@ -90,7 +105,7 @@ async fn read(
     tokio::select! {
         biased;
         true = async { standing.wait_for(|&now| now == Standing::Rejected).await.is_ok() } => {}
-        result = read_welcome(name, id, &mut reader, node) => return result,
+        result = read_welcome(name, id, reader, node) => return result,
     }
     Ok(reader.discard().await?)
 }
@@ -134,4 +149,22 @@ async fn write(
         writer.send_all(&frames).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_orderly_close_of_a_direct_link_is_put_down_to_the_agents_host() {
+        let failed = |kind: ErrorKind| Err(io::Error::from(kind).into());
+        for is_direct in [true, false] {
+            assert_eq!(is_closed_by_host(true, &Ok(()), is_direct), is_direct);
+            assert_eq!(is_closed_by_host(false, &failed(ErrorKind::UnexpectedEof), is_direct), is_direct);
+            assert_eq!(is_closed_by_host(false, &failed(ErrorKind::BrokenPipe), is_direct), is_direct);
+        }
+        for result in [Ok(()), failed(ErrorKind::ConnectionReset), failed(ErrorKind::TimedOut)] {
+            assert!(!is_closed_by_host(false, &result, true), "{result:?}");
+        }
+    }
 }

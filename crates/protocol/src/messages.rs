@@ -28,6 +28,10 @@ pub enum ToNode {
     Hello(Hello),
     Heartbeat(Heartbeat),
     Data(Data),
+    /// The port from which the agent has opened this link. A node that sees another knows of a proxy in between.
+    Origin {
+        port: u16,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -236,7 +240,8 @@ pub struct LagReport {
     pub tap: TapId,
     /// Zero while the node hears it.
     pub silent_us: u64,
-    /// Whether the only reason for `give_up_us` is that the agent has closed its link.
+    /// Whether its link ended just after a heartbeat, and there is no other reason to give it up. `give_up_us` is then
+    /// zero unless the agent's own host has closed the link.
     pub hung_up: bool,
     /// The time up to which this node would go on without the tap; zero while it would wait.
     pub give_up_us: u64,
@@ -303,7 +308,7 @@ impl ToNode {
             postcard::take_from_bytes(frame)?;
         let mut lengths = lengths.into_iter();
         let latest_us = match &mut message {
-            ToNode::Hello(_) => 0,
+            ToNode::Hello(_) | ToNode::Origin { .. } => 0,
             ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.end.map_or(0, |end| end.until_us)),
             ToNode::Data(data) => {
                 for part in &mut data.parts {

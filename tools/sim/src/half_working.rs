@@ -110,3 +110,13 @@ fn the_nodes_of_a_site_that_no_tap_reaches_lose_their_shards_together() {
         site
     });
 }
+
+#[test]
+fn a_leader_that_is_fenced_leaves_its_office() {
+    play(|world, node| {
+        world.network.cuts.push(Cut::NodeFromTaps(node));
+        world.run_until(world.now_us + 5 * SECOND).unwrap();
+        assert_ne!(world.raft.leader, Some(node));
+        vec![node]
+    });
+}

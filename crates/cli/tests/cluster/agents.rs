@@ -174,3 +174,16 @@ fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
     let status = rig.cluster.wait_for("answer", LIMIT, |_| true).unwrap();
     assert_eq!(status.taps.iter().map(|tap| tap.feed).collect::<Vec<_>>(), before);
 }
+
+#[test]
+fn a_live_replay_of_which_every_packet_is_refused_fails() {
+    let rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    for start in [1_780_000_000, 1_700_000_000] {
+        let out = rig.dir.path().join(start.to_string());
+        succeed(crosstap(&format!("gen carrier,taps=1,pps=1k,duration=1s,start={start} --out")).arg(&out));
+        fs::rename(&captures(&out)[0], out.with_extension("pcap")).unwrap();
+    }
+    succeed(&mut rig.command("replay a=1780000000.pcap"));
+    let counters = fail_with(&mut rig.command("replay --live a=1700000000.pcap"), "packets were refused");
+    assert_eq!(printed_counter(&counters, "refused"), printed_counter(&counters, "read"));
+}

@@ -125,8 +125,11 @@ impl TapMonitor {
             // An agent that any node still hears has only lost some links.
             let is_unheard = lags.iter().filter(|(_, lag)| lag.silent_us > 0).count() == reports.len();
             let votes = lags.iter().filter(|(_, lag)| lag.give_up_us > 0 && (is_unheard || !lag.hung_up));
-            let has_votes =
-                is_most(votes.clone().count()) || (owners_stay && votes.clone().any(|(n, _)| owns_shards(n)));
+            // A dying process resets the links on which it has a message unread. One that it closed vouches for those.
+            let resets = lags.iter().filter(|(_, lag)| lag.hung_up && lag.give_up_us == 0);
+            let seconds = if votes.clone().any(|(_, lag)| lag.hung_up) { resets.count() } else { 0 };
+            let has_votes = is_most(votes.clone().count() + seconds)
+                || (owners_stay && votes.clone().any(|(n, _)| owns_shards(n)));
             let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up_us))?);
             (has_votes && before_us > cluster.taps[usize::from(tap)].given_up_us)
                 .then_some((tap, TapChange::GiveUp { before_us }))
@@ -187,6 +190,15 @@ mod tests {
         assert_eq!(review_once([Some(HUNG_UP), Some(HUNG_UP), Some(SILENT)]), (true, vec![]));
         assert_eq!(review_once([Some(HUNG_UP), Some(HUNG_UP), None]), (false, vec![]));
         assert_eq!(review_once([Some(HUNG_UP), Some(SILENT), Some(SILENT)]), (false, vec![]));
+    }
+
+    #[test]
+    fn links_that_were_reset_mean_a_dead_agent_only_if_it_closed_another() {
+        let reset = Some(LagReport { hung_up: true, ..SILENT });
+        assert_eq!(review_once([reset; 3]), (false, vec![]));
+        assert_eq!(review_once([Some(OVERDUE), reset, reset]), (false, vec![]));
+        assert_eq!(review_once([Some(HUNG_UP), reset, None]), (false, vec![]));
+        assert_eq!(review_once([Some(HUNG_UP), reset, reset]), (true, vec![]));
     }
 
     #[test]

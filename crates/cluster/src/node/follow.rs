@@ -82,6 +82,10 @@ impl Node {
             }
         } else if is_fenced {
             tracing::warn!("this node was fenced; it drops what it has not committed and joins again");
+            // Whatever has held up its shards may hold up all nodes' commits, which go through the leader.
+            if self.leader == Some(self.cx.me) {
+                self.cx.emit(Output::StepDown { heir: None });
+            }
             self.start_over();
         }
     }

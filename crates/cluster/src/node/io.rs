@@ -47,6 +47,8 @@ pub enum Input {
     },
     TapClosed {
         link: LinkId,
+        /// Whether the agent or its host is known to have closed it. A firewall or a proxy can end a link too.
+        by_agent: bool,
     },
     Report {
         from: NodeId,

@@ -185,9 +185,9 @@ impl Node {
                 .registered(link)
                 .into_iter()
                 .for_each(|feed| self.lags.handle_sending(now, feed.tap)),
-            Input::TapClosed { link } => {
+            Input::TapClosed { link, by_agent } => {
                 if let Some(RegisteredFeed { tap, .. }) = self.sessions.registered(link) {
-                    self.lags.handle_closed(now, tap);
+                    self.lags.handle_closed(now, tap, by_agent);
                 }
                 // Its heartbeats may have waited through a pause, and would then show a clock that is far behind.
                 if !self.lags.has_heard(now) {

@@ -21,8 +21,8 @@ impl Node {
         if !self.lags.is_settled(now) {
             let is_registering = |tap| self.sessions.is_registering(&cx.cluster.taps[usize::from(tap)]);
             lags.iter_mut()
-                .filter(|lag| lag.give_up_us > 0 && is_registering(lag.tap))
-                .for_each(|lag| lag.give_up_us = 0);
+                .filter(|lag| (lag.give_up_us > 0 || lag.hung_up) && is_registering(lag.tap))
+                .for_each(|lag| (lag.give_up_us, lag.hung_up) = (0, false));
         }
         let reaches_us = self.lags.typical_watermark_us(&cx.cluster).zip(self.lags.passed_us());
         let report = Report {

@@ -30,7 +30,7 @@ impl Node {
                     self.shards.route(cx, tap, incarnation, data);
                 }
             }
-            (_, None) => {}
+            (ToNode::Origin { .. }, _) | (_, None) => {}
         }
     }
 

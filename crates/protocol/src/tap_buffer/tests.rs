@@ -312,7 +312,7 @@ fn worst_lag_s(delivers_every: u64, analyses_every: u64, breaks_every: u64) -> u
             match message {
                 ToNode::Data(data) => on_link.push_back(data.step_start_us / SECOND),
                 ToNode::Heartbeat(beat) => watermark_us = beat.watermark_us,
-                ToNode::Hello(_) => {}
+                ToNode::Hello(_) | ToNode::Origin { .. } => {}
             }
         }
         worst_us = worst_us.max(to_us - watermark_us);

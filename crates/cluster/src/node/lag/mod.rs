@@ -19,7 +19,10 @@ use crate::median;
 use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_slice::Grid;
-use crosstap_timing::{HEARTBEAT_US, PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US, SILENT_US, SteadyTime};
+use crosstap_timing::{
+    DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US,
+    SILENT_US, SteadyTime,
+};
 use holds::Holds;
 use transit::Transit;
 
@@ -100,6 +103,8 @@ pub(super) struct TapLag {
     /// Whether the link closed just after a heartbeat, as happens when the agent's process dies. A cut link
     /// or a stalled agent is silent for a while first.
     hung_up: bool,
+    /// Whether the agent's own host did that. A firewall's reset or a proxy's end comes as promptly.
+    closed_by_agent: bool,
 }
 
 impl TapLag {
@@ -197,18 +202,19 @@ impl LagTracker {
         }
         lag.holds.handle_heartbeat(cluster, &cluster.taps[usize::from(tap)], &mut beat, transit_us, now);
         lag.paused_us = if now < self.awake_since + SILENT_US { transit_us } else { 0 };
-        (lag.last, lag.heard_at, lag.hung_up) = (Some(beat), now, false);
+        (lag.last, lag.heard_at, lag.hung_up, lag.closed_by_agent) = (Some(beat), now, false, false);
     }
 
     pub fn handle_sending(&mut self, now: SteadyTime, tap: TapId) {
         self.taps[usize::from(tap)].sending_at = now;
     }
 
-    pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId) {
+    pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId, by_agent: bool) {
         let lag = &mut self.taps[usize::from(tap)];
         lag.holds.handle_closed();
         // A heartbeat that is read just after a pause may have waited in the socket for any length of time.
         lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE_US && lag.heard_at >= self.awake_since + SILENT_US;
+        lag.closed_by_agent |= by_agent;
     }
 
     /// What to commit of where a tap stands that lets the shards go to `reach_us`. Zero if that is unknown: one that
@@ -406,7 +412,15 @@ impl LagTracker {
             return None;
         }
         let watermarks = open.iter().filter_map(|&id| self.taps[id].watermark);
-        let recent = watermarks.filter(|watermark| now - watermark.at <= self.max_lag_us);
+        // A tap that the shards have left behind says nothing of the present, however many there are like it. Only if
+        // there is no other does the cluster wait for them, since it would otherwise refuse all packets for good.
+        let is_current =
+            |own: &Observation| own.advanced_to(now) + self.step_us + RECONNECT_US >= position_us;
+        // When the last current tap falls silent, the present runs on until its records are out.
+        let runs_on_us = self.max_lag_us + DEFAULT_IDLE_TIMEOUT_US + EXPORT_ALLOWANCE_US;
+        let any_current = watermarks.clone().any(|own| is_current(&own) && now - own.at <= runs_on_us);
+        let recent =
+            watermarks.filter(|own| now - own.at <= self.max_lag_us && (is_current(own) || !any_current));
         let observation = |capture_us| Observation { capture_us, at: now };
         let heard = median(recent.map(|watermark| watermark.advanced_to(now))).map(observation);
         heard.or(self.present).or((position_us > 0).then(|| observation(position_us)))
@@ -454,7 +468,7 @@ impl LagTracker {
                 is_far_behind && is_settled
             };
             report.hung_up = lag.hung_up && is_away && !is_overdue;
-            if is_overdue || report.hung_up {
+            if is_overdue || report.hung_up && lag.closed_by_agent {
                 report.give_up_us = present_us;
             }
         }

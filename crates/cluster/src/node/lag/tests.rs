@@ -119,7 +119,7 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
 #[test]
 fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
     let mut node = Listener::new();
-    node.lags.handle_closed(node.now, 2);
+    node.lags.handle_closed(node.now, 2, true);
     assert_eq!(node.give_up_us(2, None), 0);
     let report = node.listen(2, None).unwrap();
     assert_eq!((report.hung_up, report.give_up_us), (true, node.present_us()));
@@ -129,10 +129,48 @@ fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
 }
 
 #[test]
+fn a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag() {
+    let mut node = Listener::new();
+    node.lags.handle_closed(node.now, 2, false);
+    let report = node.listen(30, None).unwrap();
+    assert_eq!((report.hung_up, report.give_up_us), (true, 0));
+    assert_eq!(node.give_up_us(1, None), node.present_us());
+}
+
+/// Hears each tap for so long, unless it is silent, and that many seconds late. Gives the taps to go on without.
+fn overdue_taps(node: &mut Listener, seconds: u64, late: [Option<u64>; 3]) -> Vec<TapId> {
+    let mut reports = Vec::new();
+    for _ in 0..seconds * SECOND / HEARTBEAT_US {
+        node.now += HEARTBEAT_US;
+        for (tap, late) in (0..).zip(late).filter_map(|(tap, late)| Some((tap, late?))) {
+            let beat = Heartbeat { watermark_us: node.present_us() - late * SECOND, ..Default::default() };
+            node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
+        }
+        reports = node.lags.review(&node.cluster, node.now, true);
+    }
+    reports.iter().filter(|report| report.give_up_us == node.present_us()).map(|report| report.tap).collect()
+}
+
+#[test]
+fn taps_far_behind_the_committed_time_are_given_up_on_however_many_they_are() {
+    let (node, old) = (&mut Listener::new(), Some(900));
+    assert_eq!(overdue_taps(node, 1, [Some(0), old, old]), [1, 2]);
+    assert_eq!(overdue_taps(node, 50, [None, old, old]), [0, 1, 2], "the last records must come out");
+}
+
+#[test]
+fn most_taps_may_trail_the_committed_time_by_less_than_max_lag_and_all_by_any_time() {
+    assert!(overdue_taps(&mut Listener::new(), 1, [Some(0), Some(29), Some(29)]).is_empty());
+    let node = &mut Listener::new();
+    overdue_taps(node, 1, [Some(900); 3]);
+    assert_eq!(node.lags.review(&node.cluster, node.now, true), []);
+}
+
+#[test]
 fn a_link_that_times_out_is_no_sign_that_the_agent_is_gone() {
     let mut node = Listener::new();
     node.listen(5, None);
-    node.lags.handle_closed(node.now, 2);
+    node.lags.handle_closed(node.now, 2, true);
     assert_eq!(node.give_up_us(20, None), 0);
 }
 
@@ -144,7 +182,7 @@ fn a_link_that_times_out_soon_after_a_pause_of_the_node_is_no_sign_either() {
     node.lags.wake(node.now);
     node.lags.handle_heartbeat(&node.cluster, node.now, 2, queued);
     node.listen(2, None);
-    node.lags.handle_closed(node.now, 2);
+    node.lags.handle_closed(node.now, 2, true);
     assert_eq!(node.give_up_us(20, None), 0);
 }
 
