@@ -18,6 +18,9 @@ const MIN_SILENCE_US: u64 = 1_000_000;
 /// One command does not start or stop two captures at the same instant, and a gap marks a whole `idle-timeout`.
 const TOGETHER_US: u64 = 100_000;
 
+/// A silence is unusual if it is this many times as long as any other.
+pub const UNUSUAL: u64 = 4;
+
 pub fn margin_us(tolerance_us: u64) -> u64 {
     MIN_SILENCE_US.max(tolerance_us)
 }
@@ -94,11 +97,11 @@ impl AlignedSamples<'_> {
             return false;
         }
         let midstream = || flows.directions.iter().filter(|(_, direction)| !direction.opened);
-        let mut joined =
-            midstream().filter(|(_, own)| self.time_us(tap, own.first_us) < first_us + self.margin_us);
+        let joined =
+            || midstream().filter(|(_, own)| self.time_us(tap, own.first_us) < first_us + self.margin_us);
         // This needs no exact clock, so it can judge a lead that clocks and round trips might explain.
         if lead_us <= self.margin_us
-            && (joined.any(|(id, _)| self.lacks_beginning(id, first_us))
+            && (joined().any(|(id, _)| self.lacks_beginning(id, first_us))
                 || self.follows_orphans(tap, first_us, earliest_us))
         {
             return true;
@@ -124,10 +127,15 @@ impl AlignedSamples<'_> {
         // Steady traffic that a capture joins is in mid-connection, unless no connection ever gets anywhere.
         let is_joined = is_minority(midstream().map(was_rerouted))
             || flows.directions.values().all(|direction| direction.opened && !direction.has_data);
+        // Long connections can keep a tap busy though few begin. A longer lead is left to the other evidence.
+        let is_busy = lead_us <= self.margin_us
+            && lead_us > UNUSUAL * flows.longest_silence_us
+            && joined().count() >= BUSY_DIRECTIONS;
         midstream().any(was_answered_unseen)
             || (is_joined
                 && lead_us > self.tolerance_us
-                && flows.improbable_silence_us().is_some_and(|improbable_us| lead_us > improbable_us))
+                && (is_busy
+                    || flows.improbable_silence_us().is_some_and(|improbable_us| lead_us > improbable_us)))
     }
 
     /// Whether a tap shows the other side's SYN or SYN-ACK before this time, and none shows what this side sent next.

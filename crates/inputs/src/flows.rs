@@ -23,7 +23,7 @@ pub struct Flows {
     /// SYNs and SYN-ACKs.
     openings: [u64; 2],
     span_us: Option<(u64, u64)>,
-    longest_silence_us: u64,
+    pub longest_silence_us: u64,
 }
 
 /// Stands for a direction, alike at every tap.

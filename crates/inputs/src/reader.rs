@@ -8,14 +8,13 @@ use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP_US, 
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_slice::STOPPING_US;
 
+use crate::coverage::UNUSUAL;
 use crate::input::Input;
 use crate::tail::Tail;
 use crate::tap::{CapturedTap, End};
 use crate::tap_clock::TapClock;
 use crate::{EarlyEnd, missing_file, names, seconds, unreadable};
 
-/// A silence is unusual if it is this many times as long as any that the tap had before.
-const UNUSUAL: u64 = 4;
 /// How many frames are read between two looks at how near the end is.
 const WATCH_FRAMES: u32 = 1024;
 const MAX_WARNINGS: u32 = 10;

@@ -102,6 +102,18 @@ fn a_capture_that_starts_under_a_second_late_is_missing_meanwhile() {
     assert_none_is_whole_and_one_way(&two_taps(&a, &b[before(&b, 950_000).len()..]));
 }
 
+#[test]
+fn a_start_later_than_clocks_explain_shows_among_long_connections() {
+    let mut frames =
+        Vec::from_iter((0..10).flat_map(|at| download(100 + at, i64::from(at) * 5_000, 400, 50_000)));
+    frames.sort_by_key(|frame| frame.time_us);
+    let (acks, data) = split(&during(&frames, 2..12));
+    for (a, b) in [(&acks, &data), (&data, &acks)] {
+        assert_eq!(two_taps(a, &b[before(b, 2_700_000).len()..]).partial(), [true; 10]);
+        assert_eq!(two_taps(a, &shifted(b, 400_000)).partial(), [false; 10]);
+    }
+}
+
 /// Nothing answers this tap's packets, so only its own silence shows the stop.
 #[test]
 fn a_busy_capture_that_stops_early_by_more_than_clocks_explain_marks_what_came_meanwhile() {
