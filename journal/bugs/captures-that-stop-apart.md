@@ -23,6 +23,8 @@ were whole and wrong that 0.3.0 had marked. The silence is still needed as evide
 
 The same tester stopped small generated captures 0.7 s early, and 3 of 12 sets still had wrong whole records, since none of their busy directions was answered after the stop.
 A small capture in mid-traffic now gets the narrow mark too, once the others go on for more than twice `max-skew`. That leaves 1 of the 12, at 200 packets a second.
+A start 0.7 s late went unnoticed in 8 of the 12, where few connections begin. It now also counts if five directions are joined in mid-connection, and the lead is over twice `max-skew` and four times the tap's longest silence.
+That leaves 3, all at 200 packets a second. Asking only half a second of an answer to unseen packets left 6, and was dropped. Neither change added a mark in 200 sound sets that were cut at one instant, with clocks up to 0.4 s apart.
 
 **Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
 have partial records for their first `idle-timeout`.
@@ -30,6 +32,7 @@ have partial records for their first `idle-timeout`.
 **Still open.** A start under 0.1 s late marks nothing, so a connection of that moment can be whole and lack packets. Tools that one script starts differ by that much, and a gap would mark
 all of a short capture. A narrow mark would have to last as long as those connections, so it would have to be stored. A start of up to twice `max-skew` late goes unnoticed
 too if the taps' samples share no handshake, as on very busy links: the same bytes come from a clock that is ahead.
+On a light link, a start or stop within a second and within four of its longest silences can pass for one of them.
 
-**Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…` and `ends::a_late_start_shows_…`. In the cluster: `captures_that_stop_a_moment_apart_…`.
+**Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…`, `ends::a_busy_capture_…`, `ends::a_start_later_…` and `ends::a_late_start_shows_…`. In the cluster: `captures_that_stop_a_moment_apart_…`.
 Expected failure: `ends::a_capture_that_starts_a_moment_late_…`.

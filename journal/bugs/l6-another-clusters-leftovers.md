@@ -25,6 +25,10 @@ name, since a hung one stalled `init`. `init` warns after 10 s if the sink itsel
 If the mount is still away at the first start, and is not listed, the directory is exactly like one that was made for the records, and becomes the sink. Refusing both would stop every first start after
 `mkdir` and `init`. Nothing is lost then: the records are in that directory. Nodes on other hosts do not confirm it. A later mount hides the marker, so records wait in the outbox, and the warning says where the earlier ones lie.
 
+**Open.** An independent tester of the fixes found that `init`'s note stays under such a mount point. A lone node that later starts with an empty data directory while the mount is away founds a second cluster
+there, as in 0.3.0. Its records are hidden when the mount is back, but not lost. Listing the mount in `/etc/fstab`, or mounting before `init`, prevents it. No fix was tried: that start looks exactly like a first one,
+a note that expires would stop first starts that come late, and the configuration's directory may be read-only. Expected failure: `a_mount_point_that_init_saw_bare_…`.
+
 **A cluster that was founded over another's pieces** by an earlier release, and had stored next to no connections since, was refused its directories. Its pieces look like the other cluster's,
 but its Raft log does not name them. After a misplaced connection the node now judges again, by the deltas that the log names. Without a sound log it still refuses.
 

@@ -142,6 +142,25 @@ mod tests {
         assert!(!files.any(is_marker), "a bare mount point was marked");
     }
 
+    /// An open bug: see journal/bugs/l6-*.md. Renaming stands for mounting.
+    #[tokio::test]
+    #[should_panic(expected = "a second cluster was founded under the mount point")]
+    async fn a_mount_point_that_init_saw_bare_is_no_sink_once_the_mounted_one_has_been() {
+        let dir = tempfile::tempdir().unwrap();
+        let (sink, hidden) = (seen_by_init(dir.path()), dir.path().join("hidden"));
+        let new = NewSink {
+            address: sink.to_str().unwrap().into(),
+            marker: format!("{}1", layout::MARKER_PREFIX),
+            data_dir: dir.path().into(),
+        };
+        fs::rename(&sink, &hidden).unwrap();
+        fs::create_dir_all(sink.join("lost+found")).unwrap();
+        new.check_and_mark().await.unwrap();
+        fs::remove_dir_all(&sink).unwrap();
+        fs::rename(&hidden, &sink).unwrap();
+        assert!(new.check_and_mark().await.is_err(), "a second cluster was founded under the mount point");
+    }
+
     #[test]
     fn init_does_not_wait_for_ever_on_a_sink_that_hangs() {
         let sink = tempfile::tempdir().unwrap();
