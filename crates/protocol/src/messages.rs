@@ -130,6 +130,8 @@ pub enum ToTap {
         /// Where the feed ends, as far as the cluster state knows.
         until_us: Option<u64>,
         nodes: Vec<NodeAddress>,
+        /// The version of the cluster state that lists them.
+        version: u64,
         max_lag_us: u64,
     },
     ShardAcks(Vec<ShardAck>),

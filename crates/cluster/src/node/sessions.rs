@@ -258,6 +258,7 @@ impl TapSession {
                 was_dark: review.dark.get(&tap_id).is_some_and(|&dark| dark < tap.incarnation),
                 until_us,
                 nodes: review.nodes.to_vec(),
+                version: cx.cluster.version,
                 max_lag_us: review.max_lag_us,
             };
             cx.emit(Output::ToTap { link, message });

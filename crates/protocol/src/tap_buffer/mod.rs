@@ -83,6 +83,8 @@ pub struct TapBuffer {
     held_bytes: u64,
     queues: Vec<ShardQueue>,
     nodes: Vec<NodeAddress>,
+    /// The newest cluster state that a node has listed them from.
+    nodes_version: u64,
     sessions: Vec<Option<NodeSession>>,
     backlogs: Vec<Backlog>,
     /// The end of the last batch.
@@ -188,6 +190,7 @@ impl TapBuffer {
             sessions: nodes.iter().map(|_| None).collect(),
             backlogs: nodes.iter().map(|_| Backlog::default()).collect(),
             nodes,
+            nodes_version: 0,
             captured_us: 0,
             seals: Seals::default(),
             lead_in_us: None,
@@ -368,7 +371,7 @@ impl TapBuffer {
     pub fn handle_message(&mut self, node: usize, message: ToTap) {
         let Some(session) = &mut self.sessions[node] else { return };
         match message {
-            ToTap::Welcome { took_over, was_dark, until_us, nodes, max_lag_us } => {
+            ToTap::Welcome { took_over, was_dark, until_us, nodes, version, max_lag_us } => {
                 self.capacity.outlast(max_lag_us);
                 // The node has ignored the heartbeats so far, and needs one to date what follows.
                 (session.welcomed, session.next_heartbeat, session.has_new_batch) =
@@ -380,7 +383,8 @@ impl TapBuffer {
                     (self.took_over, self.was_busy) = (took_over, was_busy);
                     self.mark_takeover();
                 }
-                nodes.into_iter().for_each(|address| self.learn(address));
+                self.nodes_version = self.nodes_version.max(version);
+                nodes.into_iter().for_each(|address| self.learn(address, version));
             }
             ToTap::ShardAcks(acks) => self.handle_acks(node, acks),
             ToTap::Credit(credit) => {
@@ -555,8 +559,10 @@ impl TapBuffer {
         }
     }
 
-    fn learn(&mut self, address: NodeAddress) {
+    fn learn(&mut self, address: NodeAddress, version: u64) {
         match self.nodes.iter_mut().find(|known| known.name == address.name) {
+            // A node that was retired while it was away never learns of later moves.
+            Some(_) if version < self.nodes_version => {}
             Some(known) => *known = address,
             None => {
                 self.nodes.push(address);

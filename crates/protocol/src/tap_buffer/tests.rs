@@ -31,6 +31,7 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
             was_dark: false,
             until_us: None,
             nodes: Vec::new(),
+            version: 0,
             max_lag_us: 0,
         },
     );
@@ -66,6 +67,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
                     was_dark: false,
                     until_us: None,
                     nodes: Vec::new(),
+                    version: 0,
                     max_lag_us,
                 },
             );
@@ -92,6 +94,7 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
             was_dark: false,
             until_us: None,
             nodes: Vec::new(),
+            version: 0,
             max_lag_us: 0,
         },
     );
@@ -130,6 +133,7 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
                 was_dark: false,
                 until_us: None,
                 nodes: Vec::new(),
+                version: 0,
                 max_lag_us: 0,
             },
         );
@@ -155,7 +159,14 @@ fn tap(live: bool) -> TapBuffer {
 }
 
 fn welcome(took_over: bool) -> ToTap {
-    ToTap::Welcome { took_over, was_dark: false, until_us: None, nodes: Vec::new(), max_lag_us: 0 }
+    ToTap::Welcome {
+        took_over,
+        was_dark: false,
+        until_us: None,
+        nodes: Vec::new(),
+        version: 0,
+        max_lag_us: 0,
+    }
 }
 
 fn credit(analysed_us: u64, received_messages: u64) -> ToTap {
@@ -455,6 +466,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
                 was_dark: false,
                 until_us: None,
                 nodes: Vec::new(),
+                version: 0,
                 max_lag_us: 0,
             },
         );
@@ -506,4 +518,26 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
             assert!(has_gap.eq((0..8).map(|second| second < until_s)), "{agent} {node} {messages:?}");
         }
     }
+}
+
+#[test]
+fn a_node_with_an_older_state_does_not_undo_a_move() {
+    let mut buffer = tap(true);
+    (0..2).for_each(|node| buffer.handle_connected(node));
+    let mut address_after = |node, version, address: &str| {
+        let nodes = vec![NodeAddress { name: "a".into(), address: address.into() }];
+        let welcome = ToTap::Welcome {
+            took_over: false,
+            was_dark: false,
+            until_us: None,
+            nodes,
+            version,
+            max_lag_us: 0,
+        };
+        buffer.handle_message(node, welcome);
+        buffer.nodes()[0].address.clone()
+    };
+    assert_eq!(address_after(0, 9, "new"), "new");
+    assert_eq!(address_after(1, 5, "old"), "new");
+    assert_eq!(address_after(1, 12, "old"), "old");
 }
