@@ -15,3 +15,4 @@ or a tap has silences of over a second in its sample, all of them is sampled for
 **Limit.** A step goes unnoticed if the tap shares too little for four delays. So does a step back within a long silence of a large capture that had none in its sample, if the captures end together by their timestamps.
 
 **Tests.** In `crates/analyze`: `clocks::a_step_near_either_end_…`, `clocks::a_step_that_hides_…` and `clocks::a_step_that_is_corrected_…`.
+`unnoticed::a_clock_step_on_a_tap_that_shares_little_…` shows the limit, and is expected to fail.

@@ -29,3 +29,4 @@ If an agent loses its spool directory and all nodes are restarted before it is b
 
 ## Tests
 `a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame` in `crates/protocol`, and `live::a_mirror_stays_dark_through_restarts_…` in `crates/cli`.
+`live::a_mirror_stays_dark_if_its_agent_moves_…` is expected to fail.

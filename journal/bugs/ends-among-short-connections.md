@@ -20,3 +20,4 @@ Of 50 generated sets in which all of a tap's traffic moves to another that is in
 with up to 89 records that differ, mostly in their taps and sightings.
 
 **Tests.** In `crates/analyze`: `ends::a_capture_that_starts_or_ends_between_…`, `ends::a_tap_in_series_…` and `ends::a_tap_whose_short_connections_…`.
+`unnoticed::a_late_start_or_early_end_…` shows the limit, and is expected to fail.

@@ -17,7 +17,7 @@ the pipe. Late frames made a gap, which marks every open record, but not those t
 |---|---|
 | the agent has just woken | stands for 1 s, in which its reader finds what waits |
 | a frame arrived in the last 2 s | stays at that frame's stamp, since a backlog comes in pieces |
-| frames came for 30 s with no pause over 5 s | waits, once the last frame's batch has left and the silence is twice the longest pause. The tap is then late like any other. Late frames of that batch make a short gap |
+| frames came for 30 s with no pause over 5 s | waits, once the last frame's batch has left and the silence is twice the longest pause. The tap is then late like any other. |
 | either wait has reached `max-lag` | goes on, with a gap until the next frame |
 
 A busy tap is left to the [rule for dark mirrors](../dark-mirrors.md), which knows sooner.
@@ -27,6 +27,8 @@ A first form waited at the last frame itself. When the link had really fallen si
 
 Dating the gap back when the late frames come cannot work, because the wrong records have been exported by then. Waiting for every silent
 pipe would make all records partial beside a quiet one.
+
+A frame that comes over 2 s late makes a gap from the watermark to the present: see [drops behind a backlog](drops-behind-a-backlog.md).
 
 ## Cost
 A regular pipe whose link really falls silent, without even a control frame, looks the same as one that is held up. It is late, and then
@@ -38,4 +40,4 @@ With pauses of 10, 23 and 40 s none is whole and wrong, and every packet is coun
 Whether a pipe that has had longer pauses is quiet or held up. If its tool stalls for over `idle-timeout`, records can still close whole without its frames.
 
 ## Tests
-`pipe_pace::tests` in `crates/agent`.
+`pipe_pace::tests` in `crates/agent`. Among them `a_sparse_or_young_pipe_that_stalls_…` is expected to fail.

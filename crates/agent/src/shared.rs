@@ -43,6 +43,8 @@ pub struct State {
     pub connect_error: Option<String>,
     /// Whether a silence of the capture would be a gap. `None` if the source does not watch for darkness.
     pub is_busy: Option<bool>,
+    /// The `max-lag` in force, once a node has told it.
+    pub max_lag_us: Option<u64>,
     /// The source is to stop.
     pub closing: bool,
     /// How the source ended, once it has.
@@ -123,6 +125,7 @@ impl Shared {
             other_addresses: BTreeMap::new(),
             connect_error: None,
             is_busy: None,
+            max_lag_us: None,
             closing: false,
             source_end: None,
             finished: false,
@@ -241,6 +244,9 @@ impl Shared {
             wakes = !state.clock.is_known();
             state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());
             self.review_guess(state);
+        }
+        if let ToTap::Welcome { max_lag_us, .. } = message {
+            state.max_lag_us = Some(max_lag_us);
         }
         state.buffer.handle_message(node, message);
         self.collect_acks(state);

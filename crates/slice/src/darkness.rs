@@ -30,7 +30,7 @@ const _: () = {
 /// Takes every frame of a tap in time order, and names the times in which it was dark.
 pub(crate) struct Darkness {
     pub first_frame_us: Option<u64>,
-    last_frame_us: u64,
+    pub last_frame_us: u64,
     /// From when the traffic counts as steady, unless it pauses first.
     steady_from_us: u64,
     longest_pause_us: u64,

@@ -112,6 +112,11 @@ impl Feed {
     pub fn first_frame_us(&self) -> Option<u64> {
         self.darkness.first_frame_us
     }
+
+    /// The time of the last such frame, or zero.
+    pub fn last_frame_us(&self) -> u64 {
+        self.darkness.last_frame_us
+    }
 }
 
 impl<C: Cutter> Feed<C> {

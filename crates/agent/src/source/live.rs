@@ -31,8 +31,9 @@ struct LiveFeed {
     said_cluster_is_ahead: bool,
     /// Whether its pipe had regular frames, and has been waited for in vain.
     is_overdue: bool,
-    /// Whether it is a pipe with regular frames.
-    is_regular: bool,
+    /// Whether those frames showed the mirror to work. Only then may the nodes take the tap for dark, since the
+    /// next agent will wait for such a frame.
+    had_traffic: bool,
     began: Instant,
 }
 
@@ -51,7 +52,7 @@ impl LiveFeed {
             search: TcpSearch::default(),
             said_cluster_is_ahead: false,
             is_overdue: false,
-            is_regular: false,
+            had_traffic: false,
             began: Instant::now(),
         };
         feed.report_skew(None);
@@ -156,28 +157,31 @@ impl LiveFeed {
     }
 
     fn report_darkness(&mut self) {
-        let (is_busy, tap) = (self.guard.is_busy() || self.is_regular, &self.shared.name);
+        let (is_busy, tap) = (self.guard.is_busy(), &self.shared.name);
         let mut state = self.shared.state.lock();
         state.buffer.first_frame_us = self.guard.first_frame_us().unwrap_or(u64::MAX);
         let awaits_frame = state.buffer.awaits_first_frame();
         state.is_busy = Some(is_busy || awaits_frame);
         let is_dark = self.guard.is_dark()
-            || self.is_overdue
+            || (self.is_overdue && self.had_traffic)
             || (awaits_frame && self.began.elapsed() > FIRST_FRAME_WAIT);
         let was_dark = std::mem::replace(&mut state.buffer.is_dark, is_dark);
         drop(state);
         match (was_dark, is_dark) {
-            (false, true) if self.is_overdue => {
-                tracing::warn!(tap, "its pipe had regular frames, and now gives none; is its capture stuck?");
+            (false, true) if !self.is_overdue => {
+                tracing::warn!(tap, "it was busy, and now shows no frame; is its mirror down?");
             }
-            (false, true) => tracing::warn!(tap, "it was busy, and now shows no frame; is its mirror down?"),
             (true, false) => tracing::info!(tap, "it shows frames again"),
             _ => {}
         }
     }
 
-    fn follow_pipe(&mut self, pace: &mut PipePace) {
+    fn follow_pipe(&mut self, pace: &mut PipePace, slicing: &Slicing) {
         let now_us = wall_us();
+        pace.max_lag_us = self.shared.state.lock().max_lag_us.unwrap_or(slicing.max_lag_us);
+        if pace.was_held_up(now_us, slicing.max_skew_us) {
+            self.handle_loss(now_us);
+        }
         let progress = pace.handle_round(now_us, self.guard.is_busy());
         let time_us = match progress {
             Progress::Unknown => return,
@@ -187,8 +191,12 @@ impl LiveFeed {
                 time_us
             }
         };
-        self.is_regular = pace.is_regular();
-        self.is_overdue = self.is_regular && matches!(progress, Progress::Overdue(_));
+        let is_overdue = pace.is_regular() && matches!(progress, Progress::Overdue(_));
+        if !std::mem::replace(&mut self.is_overdue, is_overdue) && is_overdue {
+            let tap = &self.shared.name;
+            tracing::warn!(tap, "its pipe had regular frames, and now gives none; is its capture stuck?");
+        }
+        self.had_traffic = pace.ended_near(self.guard.last_frame_us());
         self.holdback.handle_time(now_us);
         self.advance(time_us);
     }
@@ -310,7 +318,7 @@ pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> 
     while !reader.is_finished() && shared.sleep(PIPE_ROUND).is_ok() {
         let (Some(feed), pace) = &mut *slot.lock() else { break };
         feed.check_clocks();
-        feed.follow_pipe(pace);
+        feed.follow_pipe(pace, slicing);
     }
     let ended = reader.is_finished();
     let feed = slot.lock().0.take();

@@ -29,7 +29,7 @@ pub(super) enum Progress {
 /// All times are the wall clock's.
 pub(super) struct PipePace {
     step_us: u64,
-    max_lag_us: u64,
+    pub max_lag_us: u64,
     round_us: u64,
     /// The latest round that came after a sleep.
     woke_us: u64,
@@ -38,6 +38,8 @@ pub(super) struct PipePace {
     has_frame: bool,
     /// The last frame's stamp, or zero.
     frame_us: u64,
+    /// The oldest stamp since [`was_held_up`](Self::was_held_up) was last asked.
+    oldest_us: u64,
     regular_from_us: u64,
     longest_pause_us: u64,
 }
@@ -52,6 +54,7 @@ impl PipePace {
             heard_us: 0,
             has_frame: false,
             frame_us: 0,
+            oldest_us: u64::MAX,
             regular_from_us: u64::MAX,
             longest_pause_us: 0,
         }
@@ -68,6 +71,18 @@ impl PipePace {
             self.longest_pause_us = self.longest_pause_us.max(pause_us);
         }
         (self.frame_us, self.has_frame) = (time_us, true);
+        self.oldest_us = self.oldest_us.min(time_us);
+    }
+
+    /// Whether a frame since the last call came too late. The tool's own buffer may then have overflowed, at any
+    /// time until now, and it need not say so.
+    pub fn was_held_up(&mut self, now_us: u64, max_skew_us: u64) -> bool {
+        std::mem::replace(&mut self.oldest_us, u64::MAX) < now_us.saturating_sub(PIPE_DELAY_US + max_skew_us)
+    }
+
+    /// Whether the pipe's frames ended no more than a usual pause after this time.
+    pub fn ended_near(&self, time_us: u64) -> bool {
+        self.frame_us <= time_us + PAUSE_US
     }
 
     /// Whether a long silence would be out of character.
@@ -178,6 +193,29 @@ mod tests {
         pace.handle_frame(us(2000));
         assert_eq!(silence(pace, 23_900..25_000), Reached(us(2000)));
         assert_eq!(silence(pace, 25_000..27_001), Reached(us(25_000)));
+    }
+
+    #[test]
+    fn a_backlog_shows_once_that_the_pipe_was_held_up_though_fresh_frames_follow_it() {
+        let pace = &mut PipePace::new(2 * SECOND, 24 * SECOND, us(0));
+        let mut is_late = |stamps_ms: &[u64], now_ms| {
+            stamps_ms.iter().for_each(|&ms| pace.handle_frame(us(ms)));
+            pace.was_held_up(us(now_ms), 250 * MILLISECOND)
+        };
+        assert!(!is_late(&[0, 1000], 2250) && !is_late(&[], 16_000));
+        assert!(is_late(&[1500, 3000, 17_000], 17_000));
+        assert!(!is_late(&[17_010], 17_020));
+    }
+
+    /// An open bug: see journal/bugs/held-up-pipe.md.
+    #[test]
+    #[should_panic(expected = "passed frames that were held up")]
+    fn a_sparse_or_young_pipe_that_stalls_is_waited_for_or_has_a_gap() {
+        let passes = [(60_000, 6000), (20_000, 100)].map(|(until_ms, every_ms)| {
+            let progress = silence(&mut after_frames(until_ms, every_ms), until_ms + 20..until_ms + 40_000);
+            matches!(progress, Reached(time_us) if time_us > us(until_ms + 30_000))
+        });
+        assert!(!passes.contains(&true), "the watermark passed frames that were held up");
     }
 
     #[test]

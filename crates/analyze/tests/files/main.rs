@@ -6,4 +6,5 @@ mod ends;
 mod gaps;
 mod grouping;
 mod pipes;
+mod unnoticed;
 mod unreadable;

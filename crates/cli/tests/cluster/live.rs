@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::Stdio;
+use std::process::{ChildStdin, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -115,18 +115,23 @@ fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
 
-#[test]
-fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
+/// Returns the tap's state once the new agent has passed some time.
+fn start_pipe(rig: &mut Rig, spool: &str, header: &[u8]) -> (Job, ChildStdin, TapState) {
+    let command = format!("tap --name a --read - --live --spool {spool}");
+    let mut tap = Job::start(rig.command(&command).stdin(Stdio::piped()));
+    let (mut pipe, later_us) = (tap.process.take_stdin().unwrap(), wall_us() + 1_000_000);
+    pipe.write_all(header).unwrap();
+    let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);
+    (tap, pipe, rig.cluster.wait_for("hear the agent", LIMIT, goes_on).unwrap().taps[0].state)
+}
+
+fn start(rig: &mut Rig, spool: &str) -> (Job, ChildStdin, TapState) {
+    start_pipe(rig, spool, &PCAP_HEADER.map(u32::to_le_bytes).concat())
+}
+
+/// Leaves the tap dark, and its node restarted. Only `spool` remembers.
+fn rig_after_darkness() -> Rig {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    // Returns the tap's state once the new agent has passed some time.
-    let start = |rig: &mut Rig, spool: &str| {
-        let command = format!("tap --name a --read - --live --spool {spool}");
-        let mut tap = Job::start(rig.command(&command).stdin(Stdio::piped()));
-        let (mut pipe, later_us) = (tap.process.take_stdin().unwrap(), wall_us() + 1_000_000);
-        pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
-        let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);
-        (tap, pipe, rig.cluster.wait_for("hear the agent", LIMIT, goes_on).unwrap().taps[0].state)
-    };
     let is = |state| move |status: &Status| status.taps[0].state == state;
     let (mut first, mut pipe, _) = start(&mut rig, "spool");
     write_busy_traffic(&mut pipe);
@@ -135,6 +140,13 @@ fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
     first.succeeds();
     rig.cluster.nodes[0].kill().unwrap();
     rig.cluster.nodes[0].start().unwrap();
+    rig
+}
+
+#[test]
+fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
+    let mut rig = rig_after_darkness();
+    let is = |state| move |status: &Status| status.taps[0].state == state;
     let (mut second, _pipe, state) = start(&mut rig, "spool");
     assert_eq!(state, TapState::Missing, "the agent's host remembers");
     second.process.kill().unwrap();
@@ -142,6 +154,69 @@ fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
     assert_eq!(state, TapState::Missing, "the node remembers");
     pipe.write_all(&pcap_syn(wall_us(), 255)).unwrap();
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
+}
+
+fn becomes_live(rig: &mut Rig) -> bool {
+    rig.cluster.wait_for("see the tap", LIMIT, |status| status.taps[0].state == TapState::Live).is_ok()
+}
+
+/// An open bug: see journal/bugs/darkness-and-restarts.md.
+#[test]
+#[should_panic(expected = "the darkness is forgotten")]
+fn a_mirror_stays_dark_if_its_agent_moves_while_all_nodes_restart() {
+    let mut rig = rig_after_darkness();
+    let _agent = start(&mut rig, "elsewhere");
+    assert!(!becomes_live(&mut rig), "the darkness is forgotten");
+}
+
+/// Frames that make a pipe regular at once, the last of them `age_s` old.
+fn regular_frames(age_s: u64, frame: impl Fn(u64) -> Vec<u8>) -> Vec<u8> {
+    let last_us = wall_us() - age_s * 1_000_000;
+    (0..40).rev().flat_map(|back_s| frame(last_us - back_s * 1_000_000)).collect()
+}
+
+#[test]
+fn a_pipe_with_only_arp_is_not_dark_after_a_restart_even_if_it_was_stuck() {
+    let mut header = PCAP_HEADER;
+    header[5] = 1;
+    let header = header.map(u32::to_le_bytes).concat();
+    let arp = |time_us| [&pcap_syn(time_us, 0)[..16], &[2; 12], &[8, 6], &[0; 26]].concat();
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let stuck = [header.clone(), regular_frames(3600, arp)].concat();
+    let (mut first, _pipe, _) = start_pipe(&mut rig, "spool", &stuck);
+    first.terminate();
+    first.succeeds();
+    let _second = start_pipe(&mut rig, "spool", &header);
+    assert!(becomes_live(&mut rig));
+}
+
+#[test]
+fn a_silent_pipe_is_waited_for_as_long_as_the_clusters_max_lag_says() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    succeed(&mut rig.command("admin set --max-lag 10m"));
+    let (_tap, mut pipe, _) = start(&mut rig, "spool");
+    pipe.write_all(&regular_frames(120, |time_us| pcap_syn(time_us, 1))).unwrap();
+    let waits = |status: &Status| {
+        let tap = &status.taps[0];
+        tap.state != TapState::Missing && tap.watermark_us < Some(wall_us() - 7_000_000)
+    };
+    rig.cluster.wait_for("wait for the tap", LIMIT, waits).unwrap();
+}
+
+#[test]
+fn the_time_after_a_pipes_backlog_is_a_gap_since_its_tool_may_have_dropped_frames() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    succeed(&mut rig.command("admin set --max-lag 10m"));
+    let (_tap, mut pipe, _) = start(&mut rig, "spool");
+    pipe.write_all(&regular_frames(0, |time_us| pcap_syn(time_us, 1))).unwrap();
+    // It is clear of the gaps that those frames and the tap's start have made.
+    thread::sleep(IDLE_TIMEOUT + Duration::from_secs(2));
+    let held_up = pcap_syn(wall_us(), 2);
+    thread::sleep(Duration::from_secs(4));
+    pipe.write_all(&[held_up, pcap_syn(wall_us(), 3)].concat()).unwrap();
+    let records = rig.wait_for_export(41);
+    let record = records.iter().find(|record| record.client.port() == 1026).unwrap();
+    assert_eq!(record.missing_taps.len(), 1);
 }
 
 /// Asymmetric routes need the reverse path filter off.
@@ -247,4 +322,33 @@ fn drops_in_a_live_pipes_statistics_are_counted_and_are_a_gap_though_no_frame_fo
     let has_counted =
         |status: &Status| status.taps[0].books.as_ref().is_some_and(|books| books.capture_drops == Some(7));
     rig.cluster.wait_for("hear of the drops", LIMIT, has_counted).unwrap();
+}
+
+/// An open bug: see journal/bugs/drop-count-among-interfaces.md.
+#[test]
+#[should_panic(expected = "a record from the time of the drops is whole")]
+fn a_live_frames_drop_count_reaches_back_to_its_own_interfaces_last_frame() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let section = pcapng_block(0x0a0d_0d0a, &[0x1a2b_3c4d, 1, u32::MAX, u32::MAX], &[]);
+    let interface = pcapng_block(1, &[101, 0], &[]);
+    let (_tap, mut pipe, _) =
+        start_pipe(&mut rig, "spool", &[section, interface.clone(), interface].concat());
+    let mut write_syn = |interface: u32, port: u8, options: &[u32]| {
+        let (now_us, mut rest) = (wall_us(), pcap_syn(0, port).split_off(16));
+        rest.extend(options.iter().flat_map(|word| word.to_le_bytes()));
+        let words = [interface, (now_us >> 32) as u32, now_us as u32, 40, 40];
+        pipe.write_all(&pcapng_block(6, &words, &rest)).unwrap();
+    };
+    write_syn(0, 0, &[]);
+    // Three chances, so that a gap from a stall of this machine cannot hide the bug.
+    for port in 1..=3 {
+        rig.wait_for_export(port.into());
+        write_syn(1, port, &[]);
+    }
+    rig.wait_for_export(4);
+    write_syn(0, 4, &[0x0008_0004, 7, 0, 0]);
+    let is_whole = |record: &crosstap_record::Record| {
+        (1025..=1027).contains(&record.client.port()) && record.missing_taps.is_empty()
+    };
+    assert!(!rig.wait_for_export(5).iter().any(is_whole), "a record from the time of the drops is whole");
 }

@@ -112,6 +112,11 @@ impl ClockGuard {
         self.feed.first_frame_us()
     }
 
+    /// See [`Feed::last_frame_us`].
+    pub fn last_frame_us(&self) -> u64 {
+        self.feed.last_frame_us()
+    }
+
     pub fn handle_clocks(&mut self, clocks: Reading) {
         let expected_us = self.clocks.wall_us + (clocks.steady - self.clocks.steady);
         let (stepped, was_skewed) =

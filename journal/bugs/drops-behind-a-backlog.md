@@ -1,0 +1,15 @@
+# What a held-up capture tool dropped was no gap
+
+**Found by** an independent tester of the fixes. The fix for [held-up pipes](held-up-pipe.md) caused it.
+
+**How it showed.** `dumpcap` was paused for 16 s, and its own buffer overflowed after 2 s. 28 of 132 records were whole and `one_way`. Release 0.3.0 marked them all.
+
+**Cause.** The watermark now waited for the pipe, so its backlog was no longer late, and made no gap. The tool does not report its drops.
+
+**Fix.** A frame that comes over 2 s and `max-skew` late makes a gap, from the watermark to the present.
+
+**Not chosen.** Marking only unusual silences in the backlog would miss a loss that is shorter than the link's usual pauses.
+
+**Cost.** A hold-up of the tool or the agent is a gap for all of its length, even if nothing was dropped. Its frames are still counted at their true times.
+
+**Tests.** `pipe_pace::tests::a_backlog_shows_once_…` in `crates/agent`, and `live::the_time_after_a_pipes_backlog_…` in `crates/cli`.
