@@ -31,6 +31,8 @@ const _: () = {
 pub(crate) struct Darkness {
     pub first_frame_us: Option<u64>,
     pub last_frame_us: u64,
+    /// Whether the tap was busy before these frames began, so that they are steady until their first pause.
+    pub was_busy: bool,
     /// From when the traffic counts as steady, unless it pauses first.
     steady_from_us: u64,
     longest_pause_us: u64,
@@ -43,6 +45,7 @@ impl Darkness {
         Darkness {
             first_frame_us: None,
             last_frame_us: 0,
+            was_busy: false,
             steady_from_us: u64::MAX,
             longest_pause_us: 0,
             suspect_us: None,
@@ -121,7 +124,9 @@ impl Darkness {
                 .connections()
                 .filter(move |(last_us, _)| last_us.saturating_add(span_us) >= self.last_frame_us)
         };
-        self.steady_from_us <= self.last_frame_us
+        let never_paused =
+            self.first_frame_us.is_some_and(|us| us.saturating_add(STEADY_US) == self.steady_from_us);
+        (self.steady_from_us <= self.last_frame_us || (self.was_busy && never_paused))
             && BUSY.into_iter().any(|(connections, span_us)| within(span_us).count() >= connections)
             && within(PAUSE_US).any(|(_, is_closed)| !is_closed)
     }
@@ -271,5 +276,18 @@ mod tests {
             (0..8).for_each(|port| tap.frame(5010, Some((port, flags))));
         }
         assert_eq!(tap.at(9000), (9000, None));
+    }
+
+    #[test]
+    fn a_tap_that_was_busy_before_is_busy_at_once_unless_it_pauses() {
+        for was_busy in [false, true] {
+            let darkness = Darkness { was_busy, ..Darkness::new() };
+            let mut tap = Tap { darkness, activity: Activity::default(), dark_ms: Vec::new() };
+            tap.traffic(0..200, 20);
+            let dark_us = tap.darkness.at(START_US + 4 * SECOND, &tap.activity).1;
+            assert_eq!(dark_us.map(|us| ms(us.start)), was_busy.then_some(190));
+            tap.traffic(700..900, 20);
+            assert!(!tap.darkness.is_busy(&tap.activity));
+        }
     }
 }

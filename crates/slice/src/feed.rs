@@ -103,6 +103,11 @@ impl Feed {
         dark_us.is_some()
     }
 
+    /// Says whether the tap was busy before this feed began. Its first traffic then need not last to be busy.
+    pub fn set_was_busy(&mut self, was_busy: bool) {
+        self.darkness.was_busy = was_busy;
+    }
+
     /// Whether a silence after the last frame is darkness.
     pub fn is_busy(&mut self) -> bool {
         self.darkness.is_busy(self.batcher.open_step().sorter.activity())

@@ -159,6 +159,7 @@ impl LiveFeed {
     fn report_darkness(&mut self) {
         let (is_busy, tap) = (self.guard.is_busy(), &self.shared.name);
         let mut state = self.shared.state.lock();
+        self.guard.set_was_busy(state.buffer.was_busy);
         state.buffer.first_frame_us = self.guard.first_frame_us().unwrap_or(u64::MAX);
         let awaits_frame = state.buffer.awaits_first_frame();
         state.is_busy = Some(is_busy || awaits_frame);

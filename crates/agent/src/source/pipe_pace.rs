@@ -218,6 +218,16 @@ mod tests {
         assert!(!passes.contains(&true), "the watermark passed frames that were held up");
     }
 
+    /// An open bug: see journal/bugs/quiet-pipe-has-less-than-max-lag.md.
+    #[test]
+    #[should_panic(expected = "is over max-lag behind")]
+    fn a_quiet_pipes_agent_can_stall_for_nearly_max_lag() {
+        let pace = &mut after_frames(0, 1000);
+        let Reached(watermark_us) = silence(pace, 20..10_001) else { panic!("a quiet pipe goes on") };
+        let woke_us = us(10_000) + pace.max_lag_us - SECOND;
+        assert!(woke_us - watermark_us <= pace.max_lag_us, "the tap is over max-lag behind when it wakes");
+    }
+
     #[test]
     fn frames_that_are_always_too_late_do_not_hold_the_watermark() {
         let pace = &mut PipePace::new(2 * SECOND, 24 * SECOND, us(3_600_000));

@@ -102,6 +102,11 @@ impl ClockGuard {
         self.is_dark
     }
 
+    /// See [`Feed::set_was_busy`].
+    pub fn set_was_busy(&mut self, was_busy: bool) {
+        self.feed.set_was_busy(was_busy);
+    }
+
     /// See [`Feed::is_busy`].
     pub fn is_busy(&mut self) -> bool {
         self.feed.is_busy()
