@@ -78,16 +78,28 @@ impl NodeSink {
         self.0.health.lock().unwrap().is_shared
     }
 
-    /// Returns whether the sink has the file durably.
-    pub async fn publish(&self, path: &str, bytes: Bytes, allowance: Duration) -> bool {
+    /// `None` unless the sink has the file durably. For one that `is_inherited`, it says how long the sink had it before.
+    pub async fn publish(
+        &self,
+        path: &str,
+        bytes: Bytes,
+        allowance: Duration,
+        is_inherited: bool,
+    ) -> Option<Duration> {
         if !self.is_shared() {
-            return false;
+            return None;
         }
         let (began, len) = (Instant::now(), bytes.len());
-        let outcome = self.files().try_put(path, bytes, allowance).await;
+        let outcome = if is_inherited {
+            self.files().try_put_again(path, bytes, allowance).await
+        } else {
+            self.files().try_put(path, bytes, allowance).await.map(|()| Duration::ZERO)
+        };
         tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
         self.0.health.lock().unwrap().failed_to_publish = outcome.is_err().then(Instant::now);
-        self.note(outcome.map_err(anyhow::Error::from))
+        let held = outcome.as_ref().ok().copied();
+        self.note(outcome.map(drop).map_err(anyhow::Error::from));
+        held
     }
 
     /// Leaves this node's mark, and fails if running nodes see another sink than this one.

@@ -303,6 +303,16 @@ mod tests {
     }
 
     #[test]
+    fn a_file_that_was_in_the_sink_when_all_nodes_failed_is_not_late_for_being_uploaded_again() {
+        // Some of these fall between an upload and the entry that says so.
+        for at_ms in (40_100..40_500).step_by(50) {
+            let mut scenario = scenario(&[(Kind::PowerCut, 0, 25)]);
+            scenario.faults[0].at_us = at_ms * SECOND / 1000;
+            late_records(&scenario, since_last_batch);
+        }
+    }
+
+    #[test]
     fn the_count_outlasts_the_taps_and_every_node() {
         let faults = [(Kind::SinkOutage, 10, 120), (Kind::PowerCut, 80, 5)];
         let (late, all) = late_records(&scenario(&faults), since_last_batch);

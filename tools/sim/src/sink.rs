@@ -18,6 +18,7 @@ pub struct Upload {
     pub request: RequestId,
     pub path: String,
     pub bytes: Bytes,
+    pub is_inherited: bool,
 }
 
 #[derive(Default)]
@@ -62,7 +63,7 @@ impl World<'_> {
                 self.await_answer(transfer.upload);
             } else if self.now_us >= transfer.deadline_us {
                 let Upload { from, request, .. } = transfer.upload;
-                self.post(from, 0, Input::Published { request, durable: false });
+                self.post(from, 0, Input::Published { request, durable: false, held_us: 0 });
             } else {
                 self.sink_link.transfers.push(transfer);
             }
@@ -74,14 +75,17 @@ impl World<'_> {
         self.schedule(delay_us, Event::Upload(upload));
     }
 
-    pub fn finish_upload(&mut self, Upload { from, request, path, bytes }: Upload) -> Result<(), Violation> {
+    pub fn finish_upload(&mut self, upload: Upload) -> Result<(), Violation> {
+        let Upload { from, request, path, bytes, is_inherited } = upload;
         let arrives = self.reaches_sink(from.node);
         if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes {
             return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
         }
         // An upload can succeed without its sender learning of it.
         let durable = arrives && self.rng.random_bool(0.98);
-        self.post(from, 0, Input::Published { request, durable });
+        let held_us =
+            self.sink.get(&path).filter(|_| is_inherited).map_or(0, |&(_, at_us)| self.now_us - at_us);
+        self.post(from, 0, Input::Published { request, durable, held_us });
         Ok(())
     }
 

@@ -81,6 +81,8 @@ pub enum Input {
     Published {
         request: RequestId,
         durable: bool,
+        /// For how long the sink has had the file from an earlier upload, if that is known.
+        held_us: u64,
     },
 }
 
@@ -124,6 +126,8 @@ pub enum Output {
         bytes: Bytes,
         /// It may take this long, even if the sink's own time limit is shorter.
         allowance_us: u64,
+        /// Whether another process may have uploaded it, and failed before it could say so.
+        is_inherited: bool,
     },
     /// Write this file where the operator can find it. It is evidence only, so it may be lost.
     Keep {

@@ -216,8 +216,8 @@ impl Node {
                     self.outbox.handle_fetched(cx, object);
                 }
             }
-            Input::Published { request, durable } => {
-                self.outbox.handle_published(cx, request, durable);
+            Input::Published { request, durable, held_us } => {
+                self.outbox.handle_published(cx, request, durable, held_us);
                 self.poll_outbox();
             }
         }

@@ -110,6 +110,10 @@ impl Directory {
         Ok(bytes)
     }
 
+    pub fn set_modified(&self, path: &str, time: SystemTime) -> io::Result<()> {
+        open_file(self.open()?, path)?.set_modified(time)
+    }
+
     pub fn modified(&self, path: &str) -> io::Result<SystemTime> {
         open_file(self.open()?, path)?.metadata()?.modified()
     }

@@ -5,18 +5,21 @@ mod s3;
 
 use std::io;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use directory::Directory;
 use futures::{StreamExt, TryStreamExt, stream};
 use s3::Bucket;
+use tokio::time::timeout;
 
 use crate::off_thread;
 use crosstap_export::layout::{NODES, NOTHING_FOUND, RECORDS, SUMMARIES, UNFINISHED};
 use crosstap_export::{ExportFile, FormatError, Problem};
 
 const PUTS_AT_ONCE: usize = 8;
+/// How long an upload to S3 waits to learn the age of an earlier one.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Syncing a file system also waits for other programs' writes, so it pays only for so many files.
 #[cfg(target_os = "linux")]
 const MANY_FILES: usize = 256;
@@ -181,6 +184,38 @@ impl Sink {
             Store::Directory(_) => self.put(path, bytes).await,
             Store::S3(bucket) => self.describe("write", path, bucket.try_put(path, bytes, allowance).await),
         }
+    }
+
+    /// [`Sink::try_put`] for a file that may be there already. Returns for how long it has been, by the store's clock, or
+    /// zero if that is not known.
+    pub async fn try_put_again(
+        &self,
+        path: &str,
+        bytes: Bytes,
+        allowance: Duration,
+    ) -> Result<Duration, SinkError> {
+        let look = || async {
+            let modified = self.modified(path);
+            if self.is_directory() {
+                modified.await.ok()
+            } else {
+                timeout(LOOK_TIMEOUT, modified).await.ok()?.ok()
+            }
+        };
+        let put = async { self.try_put(path, bytes, allowance).await.map(|()| Instant::now()) };
+        let (first, put) = match &self.store {
+            Store::Directory(_) => (look().await, put.await),
+            // A request takes a round trip, which a record that is due cannot spare.
+            Store::S3(_) => futures::join!(look(), put),
+        };
+        let put_at = put?;
+        let second = if first.is_some() { look().await } else { None };
+        if let (Store::Directory(dir), Some(first)) = (&self.store, first) {
+            // The caller may fail too before it has told anyone. Only the next one's count depends on this.
+            _ = on_disk(dir, path, move |dir, path| dir.set_modified(path, first)).await;
+        }
+        let apart = second.zip(first).and_then(|(second, first)| second.duration_since(first).ok());
+        Ok(apart.unwrap_or_default() + put_at.elapsed())
     }
 
     pub async fn get(&self, path: &str) -> Result<Bytes, SinkError> {

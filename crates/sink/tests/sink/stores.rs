@@ -1,3 +1,5 @@
+use std::time::{Duration, SystemTime};
+
 use bytes::Bytes;
 use crosstap_export::{Exporter, Labels, seal};
 use crosstap_sink::{Sink, read_records};
@@ -42,6 +44,18 @@ async fn a_directory_is_a_sink() {
     let dir = tempfile::tempdir().unwrap();
     let sink = Sink::open(dir.path().join("new sink").to_str().unwrap()).unwrap();
     tokio::spawn(stores_lists_and_reads(sink)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_file_that_is_written_again_tells_how_long_it_has_been_there() {
+    let (dir, hour) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
+    let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+    let put = || sink.try_put_again("a", "bytes".into(), Duration::ZERO);
+    assert!(put().await.unwrap() < hour);
+    std::fs::File::open(dir.path().join("a")).unwrap().set_modified(SystemTime::now() - 2 * hour).unwrap();
+    for _ in 0..2 {
+        assert!((hour..3 * hour).contains(&put().await.unwrap()));
+    }
 }
 
 #[tokio::test]

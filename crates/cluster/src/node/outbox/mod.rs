@@ -13,7 +13,7 @@ use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::{Command, OutboxFile};
-use crosstap_protocol::ids::ObjectId;
+use crosstap_protocol::ids::{CommitId, ObjectId};
 use crosstap_timing::{RETRY_US, SteadyTime};
 
 pub(super) struct Outbox {
@@ -31,10 +31,20 @@ struct File {
 }
 
 enum State {
-    Waiting { since: SteadyTime },
+    Waiting {
+        since: SteadyTime,
+    },
     Fetching,
-    Uploading { request: RequestId, began_at: SteadyTime },
-    Published { at: SteadyTime, due: SteadyTime },
+    Uploading {
+        request: RequestId,
+        began_at: SteadyTime,
+    },
+    /// By `at` the sink had held it for `held_us`.
+    Published {
+        at: SteadyTime,
+        held_us: u64,
+        due: SteadyTime,
+    },
 }
 
 /// The order in which waiting files are uploaded, by the time since which they wait.
@@ -68,12 +78,12 @@ impl Outbox {
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
         for (&id, File { state, .. }) in &mut self.files {
-            if let State::Published { at, due } = state
+            if let State::Published { at, held_us, due } = state
                 && cx.now >= *due
                 && let Some(wall_us) = wall_us().or(outbox_file(cx, id).deadlines.is_empty().then_some(0))
             {
                 *due = cx.now + RETRY_US;
-                let arrived_us = wall_us.saturating_sub(cx.now - *at);
+                let arrived_us = wall_us.saturating_sub(cx.now - *at).saturating_sub(*held_us);
                 let Lateness { late_records, worst_delay_us } = Lateness::of(outbox_file(cx, id), arrived_us);
                 cx.emit(Output::Propose(Command::Published {
                     file: id,
@@ -121,12 +131,15 @@ impl Outbox {
         if let Some(File { state: state @ State::Fetching, .. }) = self.files.get_mut(&object.id) {
             let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
             let allowance_us = self.uploads.allowance_us(cx.now, bytes.len() as u64);
-            let request = cx.request(|request| Output::Publish { request, path, bytes, allowance_us });
+            let CommitId { node, epoch, .. } = object.id.commit;
+            let is_inherited = (node, epoch) != (cx.me, cx.cluster.member(cx.me).epoch);
+            let request =
+                cx.request(|request| Output::Publish { request, path, bytes, allowance_us, is_inherited });
             *state = State::Uploading { request, began_at: cx.now };
         }
     }
 
-    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool) {
+    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held_us: u64) {
         for (&id, File { state, .. }) in &mut self.files {
             if let State::Uploading { request, began_at } = *state
                 && request == answered
@@ -134,7 +147,7 @@ impl Outbox {
                 self.uploads.handle_end(cx.now, began_at, outbox_file(cx, id).object.len, durable);
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {
-                    State::Published { at: cx.now, due: SteadyTime::ZERO }
+                    State::Published { at: cx.now, held_us, due: SteadyTime::ZERO }
                 } else {
                     State::Waiting { since: cx.now }
                 };
