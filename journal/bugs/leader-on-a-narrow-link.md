@@ -26,3 +26,9 @@ came in over its link. Now a leader that is fenced also steps down (`node/follow
 **Cost.** A needless change of leader is possible where commits take over a second. Not measured.
 
 **Tests.** The three in `backlog.rs`, the simulator's `a_leader_that_is_fenced_leaves_its_office`, and `a_commit_that_waited_for_the_last_leader_excuses_no_slow_one_once_it_is_over`.
+
+**The fix caused a stop.** A tester of the fixes slowed two followers' disks to 1.5 s a sync, with one of five voters down. The leader stepped down,
+and no election finished for 42 s. Followers now say when a write is slow, and a leader stays unless most voters could do without both it and them
+(`it_stays_if_a_majority_without_it_would_need_a_slow_disk`).
+
+**Still open.** In one later run with the narrow uplink the leader went only after 10 s, and 87 records took up to 32 s.

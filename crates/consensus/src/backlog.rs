@@ -3,16 +3,17 @@
 //! Raft keeps a leader for as long as its heartbeats arrive. Those are small, and still pass a link that is too
 //! narrow for its entries or that drops large packets.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
-use std::time::Duration;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
 
 use crate::Machine;
 use crate::boot::is_quorum;
 use crate::membership::{caught_up, hand_over};
-use crate::types::Raft;
+use crate::types::{Membership, Name, Raft};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an entry may take to commit. A sound link needs two round trips at most.
@@ -24,8 +25,25 @@ const DISK_FACTOR: u32 = 4;
 const MEMORY: Duration = Duration::from_secs(300);
 /// How long it then stays out of elections, which its longer log would win.
 const STAND_BACK: Duration = Duration::from_secs(4);
+/// For how long a voter's disk counts as slow after it has said so.
+const SLOW_DISK_MEMORY: Duration = Duration::from_secs(10);
 
-pub async fn watch<M: Machine>(raft: &Raft<M>) -> Infallible {
+/// When each peer last said that its disk is slow. An entry that waits for such a disk is not the leader's fault.
+#[derive(Default)]
+pub struct SlowDisks(Mutex<BTreeMap<Name, Instant>>);
+
+impl SlowDisks {
+    pub fn note(&self, peer: &Name) {
+        self.0.lock().expect("no panic happens under this lock").insert(peer.clone(), Instant::now());
+    }
+
+    fn contains(&self, peer: &Name) -> bool {
+        let noted = self.0.lock().expect("no panic happens under this lock");
+        noted.get(peer).is_some_and(|at| at.elapsed() < SLOW_DISK_MEMORY)
+    }
+}
+
+pub async fn watch<M: Machine>(raft: &Raft<M>, slow_disks: &SlowDisks) -> Infallible {
     let mut backlog = Backlog::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
@@ -39,10 +57,12 @@ pub async fn watch<M: Machine>(raft: &Raft<M>) -> Infallible {
         if !backlog.check(log) {
             continue;
         }
-        let well = caught_up(&metrics);
-        if is_quorum(metrics.membership_config.membership(), |name| {
-            *name != metrics.id && well.contains(name)
-        }) {
+        if others_could_lead(
+            metrics.membership_config.membership(),
+            &metrics.id,
+            &caught_up(&metrics),
+            slow_disks,
+        ) {
             tracing::warn!("this node leads, and steps down: its entries do not reach most voters in time");
             backlog.step_down();
             // If the heir lacks entries it declines. Heartbeats cease all the same, so the others elect somebody.
@@ -52,6 +72,15 @@ pub async fn watch<M: Machine>(raft: &Raft<M>) -> Infallible {
             raft.runtime_config().elect(true);
         }
     }
+}
+
+fn others_could_lead(
+    group: &Membership,
+    leader: &Name,
+    caught_up: &BTreeSet<Name>,
+    slow_disks: &SlowDisks,
+) -> bool {
+    is_quorum(group, |name| name != leader && caught_up.contains(name) && !slow_disks.contains(name))
 }
 
 /// A leader's entries, by index.
@@ -151,5 +180,16 @@ mod tests {
         }
         assert!((0..3001).all(|_| !backlog.check(None)));
         assert_eq!(overdue_at(&mut backlog, 0, 50), Some(11), "five minutes later");
+    }
+
+    #[test]
+    fn it_stays_if_a_majority_without_it_would_need_a_slow_disk() {
+        let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
+        let (all, slow_disks) = (BTreeSet::from(names.clone()), SlowDisks::default());
+        let group = Membership::new_with_defaults(vec![all.clone()], []);
+        for (slow, expected) in [(1, true), (2, false)] {
+            slow_disks.note(&names[slow]);
+            assert_eq!(others_could_lead(&group, &names[0], &all, &slow_disks), expected);
+        }
     }
 }

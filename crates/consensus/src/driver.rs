@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::boot::{Boot, Founding, VoteGate};
 use crate::machine::StateMachine;
-use crate::rpc::{Dialer, Network};
+use crate::rpc::{Dialer, Network, Seat};
 use crate::store::Store;
 use crate::types::{Name, Raft};
 use crate::{Error, Machine, Peer, Readiness, membership};
@@ -36,6 +36,7 @@ pub struct Local<M: Machine> {
     pub store: Store,
     pub dialer: Arc<Dialer>,
     pub gate: VoteGate,
+    pub seat: Seat,
     pub founding: Founding,
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
@@ -52,6 +53,7 @@ impl<M: Machine> Local<M> {
             name,
             store,
             gate: VoteGate::default(),
+            seat: Seat::default(),
             founding,
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
@@ -139,7 +141,7 @@ impl<M: Machine> Driver<M> {
             }
             tokio::select! {
                 never = membership::reconcile(raft, state) => never,
-                never = crate::backlog::watch(raft) => never,
+                never = crate::backlog::watch(raft, &local.dialer.slow_disks) => never,
             }
         };
         tokio::select! {

@@ -1,6 +1,6 @@
 //! Sends requests to peers, each kind with its own timeouts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
@@ -11,6 +11,7 @@ use tokio::time::timeout;
 
 use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response};
 use crate::Peer;
+use crate::backlog::SlowDisks;
 use crate::store::Store;
 use crate::types::{Address, Name, decode, encode};
 
@@ -18,9 +19,10 @@ pub struct Dialer {
     pool: Pool,
     store: Store,
     pub seeds: Vec<Peer>,
-    own_address: Option<Address>,
-    /// Where peers have said that they are.
-    told: Mutex<BTreeMap<Name, Address>>,
+    pub own_address: Option<Address>,
+    pub slow_disks: SlowDisks,
+    /// Where else than in the group peers may be: by the configuration, or as they have said themselves.
+    others: Mutex<BTreeMap<Name, BTreeSet<Address>>>,
 }
 
 impl Request {
@@ -42,23 +44,25 @@ impl Dialer {
     pub fn new(me: &Name, tls: Tls, store: Store, seeds: Vec<Peer>) -> Self {
         let own_address = seeds.iter().find(|seed| seed.name == me.as_str()).map(|seed| seed.address.clone());
         let pool = Pool::new(Client::new(tls, Service::Raft));
-        Self { pool, store, seeds, own_address, told: Mutex::default() }
+        let others = seeds.iter().map(|seed| (seed.name.as_str().into(), [seed.address.clone()].into()));
+        let others = Mutex::new(others.collect());
+        Self { pool, store, seeds, own_address, slow_disks: SlowDisks::default(), others }
     }
 
     /// A wrong address does no harm: the others are still tried, and the certificate says who answers.
     pub fn also_call(&self, peer: Name, address: Address) {
-        self.told().insert(peer, address);
+        self.others().entry(peer).or_default().insert(address);
     }
 
-    fn told(&self) -> MutexGuard<'_, BTreeMap<Name, Address>> {
-        self.told.lock().expect("no panic happens under this lock")
+    fn others(&self) -> MutexGuard<'_, BTreeMap<Name, BTreeSet<Address>>> {
+        self.others.lock().expect("no panic happens under this lock")
     }
 
     /// Sends a request, perhaps twice, and returns the first response. Cancelling it closes the links in use.
     pub async fn call(&self, peer: &Name, address: &str, request: &Request) -> io::Result<Response> {
         let (old_link, in_all) = request.timeouts();
         let target = self.target(peer, address);
-        let call = self.pool.call(&target, old_link, |link| self.exchange(link, request));
+        let call = self.pool.call(&target, old_link, |link| self.exchange(link, peer, address, request));
         let silent =
             |_| io::Error::new(ErrorKind::TimedOut, format!("node {peer} at {address} does not answer"));
         let answer = timeout(in_all, call).await.map_err(silent)??;
@@ -67,20 +71,30 @@ impl Dialer {
 
     /// Tries the configured address beside the group's, so that a cluster can start after it has moved.
     fn target(&self, peer: &Name, address: &str) -> Target {
-        let seeds = self.seeds.iter().filter(|seed| seed.name == peer.as_str());
-        let told = self.told();
-        let others = seeds.map(|seed| seed.address.as_str()).chain(told.get(peer).map(Address::as_str));
-        others.fold(Target::new(peer.as_str(), address), Target::or_at)
+        let others = self.others();
+        others
+            .get(peer)
+            .into_iter()
+            .flatten()
+            .fold(Target::new(peer.as_str(), address), |target, at| target.or_at(at))
     }
 
     async fn exchange(
         &self,
         (mut reader, mut writer): (Reader, Writer),
+        peer: &Name,
+        callee: &str,
         request: &Request,
     ) -> io::Result<(Answer, (Reader, Writer))> {
         let (cluster, address) = (self.store.image().cluster(), self.own_address.clone());
-        writer.send(&[encode(&Envelope { cluster, address, request })?]).await?;
+        writer.send(&[encode(&Envelope { cluster, address, callee: callee.into(), request })?]).await?;
         let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
-        Ok((decode(&frame)?, (reader, writer)))
+        let answer = decode(&frame)?;
+        if matches!(answer, Ok(Response::Elsewhere)) {
+            // Or it might win every race against the process that is meant.
+            self.others().remove(peer);
+            return Err(io::Error::other(format!("a node {peer} answered that is not the one at {callee}")));
+        }
+        Ok((answer, (reader, writer)))
     }
 }

@@ -2,6 +2,7 @@
 
 mod dialer;
 mod network;
+mod seat;
 mod server;
 
 use openraft::raft::{
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::dialer::Dialer;
 pub use self::network::Network;
+pub use self::seat::Seat;
 pub use self::server::serve;
 use crate::boot::Report;
 use crate::types::{Address, ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
@@ -24,6 +26,8 @@ pub struct Envelope<R> {
     cluster: Option<ClusterId>,
     /// Where the caller can be reached, by its own configuration.
     address: Option<Address>,
+    /// Where the caller's group has the node that is called.
+    callee: Address,
     request: R,
 }
 
@@ -41,11 +45,16 @@ pub enum Request {
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Report(Box<Report>),
-    Append(StreamAppendResult<Types>),
+    Append {
+        result: StreamAppendResult<Types>,
+        has_slow_disk: bool,
+    },
     Vote(VoteResponse<Types>),
     Snapshot(SnapshotResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     Committed,
+    /// This process is not the one at the address that was meant. See [`Seat`].
+    Elsewhere,
 }
 
 /// What goes back on the link: a response, or why there is none.

@@ -82,7 +82,12 @@ impl RaftNetworkV2<Types> for Client {
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
         match self.call(Request::Append(request)).await? {
-            Response::Append(result) => Ok(result.map_err(Into::into)),
+            Response::Append { result, has_slow_disk } => {
+                if has_slow_disk {
+                    self.network.dialer.slow_disks.note(&self.peer);
+                }
+                Ok(result.map_err(Into::into))
+            }
             _ => Err(mismatched().into()),
         }
     }

@@ -25,7 +25,7 @@ pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: Link) -> io
 
 /// A refusal completes the sentence "node NAME ...".
 async fn answer<M: Machine>(local: &Local<M>, caller: &str, envelope: Envelope<Request>) -> Answer {
-    let Envelope { cluster, address, request } = envelope;
+    let Envelope { cluster, address, callee, request } = envelope;
     let own_cluster = local.store.image().cluster();
     // It takes a leader to change an address in the group, and electing one may take the voter that has moved.
     if let Some(address) = address.filter(|_| cluster == own_cluster && local.leader.borrow().is_none()) {
@@ -37,15 +37,19 @@ async fn answer<M: Machine>(local: &Local<M>, caller: &str, envelope: Envelope<R
         }
         raft => raft.ok_or("is still starting"),
     };
+    let own = local.dialer.own_address.as_ref().unwrap_or(&callee);
+    let is_meant = local.seat.answers(&local.store, &local.name, own, &callee);
     Ok(match request {
         Request::Report => Response::Report(Box::new(boot::report(local))),
+        _ if !is_meant && raft.is_ok() => Response::Elsewhere,
         Request::Append(request) => {
             let raft = raft?;
             check_history(
                 local,
                 request.prev_log_id.iter().chain(request.entries.iter().map(|entry| &entry.log_id)),
             )?;
-            Response::Append(raft.append_entries(request).await.map_err(failed)?.map_err(Into::into))
+            let result = raft.append_entries(request).await.map_err(failed)?.map_err(Into::into);
+            Response::Append { result, has_slow_disk: local.store.is_slow() }
         }
         Request::PreVote(request) | Request::Vote(request)
             if !local.gate.admits(request.last_log_id.as_ref()) =>

@@ -30,6 +30,9 @@ const REQUEST_BYTES: usize = 1 << 20;
 /// A slower disk than this holds up no election for longer.
 const LONGEST_VOTE_SYNC: Duration = Duration::from_millis(1500);
 
+/// A write that takes this long is slow.
+const SLOW_WRITE: Duration = Duration::from_millis(200);
+
 /// What the directory holds, unless its log is damaged. It blocks, and changes no file.
 pub fn read(dir: &Path) -> io::Result<Option<Image>> {
     let (_, loaded) = Disk::open(dir)?;
@@ -70,6 +73,11 @@ impl Store {
     /// Whether the election that this node last voted in may still be waiting for disks as slow as its own.
     pub fn election_is_syncing(&self) -> bool {
         Instant::now() < *self.election_until.borrow()
+    }
+
+    /// Whether the write that is under way, if any, is slow.
+    pub fn is_slow(&self) -> bool {
+        self.overdue_at.borrow().is_some_and(|at| Instant::now() + LONGEST_WRITE > at + SLOW_WRITE)
     }
 
     pub async fn write_durably(&self, record: Record) -> io::Result<()> {

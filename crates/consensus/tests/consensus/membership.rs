@@ -1,6 +1,6 @@
 use std::fs;
 
-use crosstap_consensus::Peer;
+use crosstap_consensus::{Peer, Readiness};
 
 use crate::harness::{Cluster, Command, wait_until};
 
@@ -81,9 +81,34 @@ fn a_voter_is_reached_at_its_new_address() {
     cluster.kill([2]);
     cluster.change_address(2);
     set_peers(&cluster, 0, &[0, 1, 2], &[]);
+    // Only its own file has the new address.
+    cluster.seeds = cluster.peers.clone();
     cluster.start([2]);
     cluster.add(2);
     cluster.converge(0..3);
+}
+
+#[test]
+fn a_voter_that_was_replaced_at_another_address_makes_no_majority() {
+    let mut cluster = Cluster::running(3, 0);
+    let old_seeds = cluster.seeds.clone();
+    let old_log = fs::read(cluster.log_file(2)).unwrap();
+    cluster.kill([2]);
+    cluster.change_address(2);
+    set_peers(&cluster, 0, &[0, 1, 2], &[]);
+    cluster.seeds = cluster.peers.clone();
+    cluster.start([2]);
+    cluster.add(2);
+    cluster.converge(0..3);
+
+    // The earlier process, with its own disk and file, is what the others now reach under that name.
+    cluster.kill([2]);
+    fs::write(cluster.log_file(2), old_log).unwrap();
+    cluster.seeds = old_seeds;
+    cluster.start([2]);
+    wait_until("it has booted", || !matches!(cluster.readiness(2), Readiness::Waiting(_)));
+    cluster.kill([1]);
+    assert!(cluster.join(cluster.propose(0, Command::Add(u64::MAX, Default::default()))).is_err());
 }
 
 #[test]
