@@ -4,13 +4,15 @@
 
 **How it showed.** The second `drain-node` never returned, and `retire-node` refused both. If the last active node then died, nobody took its shards.
 
-**Cause.** A drained node's objects needed two disks, since another draining node was still a member, but only active nodes' disks counted. And only
-active nodes were given shards.
+**Cause.** A drained node's objects need two disks while another draining node is a member, but only active nodes' disks count. And only active nodes
+were given shards.
 
-**Fix.** The rule is that of the cluster once all draining nodes are gone. Draining nodes take shards that have no owner if no active one is well.
+**Fix.** `drain-node` is refused if it would leave one active node while another is draining, and says to retire that one first. Draining nodes take
+shards that have no owner if no active one is well. Retiring a dead node can still lead to the old state; `drain-node` then names the way out.
 
-**Turned down.** Refusing the second drain: retiring a dead node can lead to the same state.
+**A first fix lost data.** It asked for one disk if one node was to stay. A tester of the fixes drained three of four nodes and retired one, which
+took second copies with it. The loss of the active node's disk then cost 165,336 of 191,967 acknowledged packets. That fix is undone.
 
-**Cost.** Between the two retirements, some pieces have one copy, as all will afterwards.
+**Cost.** None.
 
-**Tests.** `two_of_three_nodes_can_be_drained_before_either_is_retired`, `draining_nodes_stand_in_while_the_last_active_one_is_gone`.
+**Tests.** `the_last_node_but_one_is_not_drained_until_the_others_are_retired`, `draining_nodes_stand_in_while_the_last_active_one_is_gone`.

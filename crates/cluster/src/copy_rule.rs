@@ -21,11 +21,9 @@ impl<'a> CopyRule<'a> {
         CopyRule::among(cluster, |_| true)
     }
 
-    /// The rule as it will be once `leaving` is retired, and the other draining nodes too.
+    /// The rule as it will be once `leaving` is retired.
     pub fn without(cluster: &'a ClusterState, leaving: NodeId) -> CopyRule<'a> {
-        let stays =
-            |(node, member): &(_, &Member)| *node != leaving && member.membership == Membership::Active;
-        let disks = cluster.nodes().filter(stays).take(2).count();
+        let disks = cluster.nodes().filter(|&(node, _)| node != leaving).take(2).count();
         CopyRule { disks, ..CopyRule::among(cluster, |node| node != leaving) }
     }
 

@@ -69,7 +69,9 @@ async fn make_change(
         change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) => {
             node.ask_afresh(move |node, since| node.risk_of(&change, since)).await
         }
-        change @ Admin::RetireTap(_) => node.ask(move |node| node.risk_of(&change, node.now())).await,
+        change @ (Admin::RetireTap(_) | Admin::DrainNode(_)) => {
+            node.ask(move |node| node.risk_of(&change, node.now())).await
+        }
         _ => Some(None),
     };
     match risk {

@@ -11,6 +11,7 @@ use crate::state::{ClusterState, ObjectRef, ShardMode};
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{Inventory, Report};
+use crosstap_protocol::status::Membership;
 use crosstap_timing::SteadyTime;
 
 /// The cluster state, with the latest report of each node that is heard.
@@ -125,10 +126,21 @@ impl<'a> Census<'a> {
         })
     }
 
-    /// Why `admin` would lose data that it need not, in words for the operator.
+    /// Why `admin` would lose data that it need not, or never end, in words for the operator.
     pub fn refusal_reason(&self, admin: &Admin) -> Option<String> {
         let cluster = self.cluster;
         match admin {
+            Admin::DrainNode(name) => {
+                let others =
+                    cluster.nodes().map(|(_, member)| member).filter(|member| member.spec.name != *name);
+                let (active, draining): (Vec<_>, Vec<_>) =
+                    others.partition(|member| member.membership == Membership::Active);
+                let other = &draining.first().filter(|_| active.len() == 1)?.spec.name;
+                Some(format!(
+                    "second copies would have no node to go to while node {other} is draining too; retire it \
+                     first, or bring it back with `admin add-node`"
+                ))
+            }
             Admin::RetireNode(name) => {
                 let node = cluster.node_named(name)?;
                 let is_last = |object: &&ObjectRef| {
@@ -349,14 +361,13 @@ mod tests {
     }
 
     #[test]
-    fn two_of_three_nodes_can_be_drained_before_either_is_retired() {
+    fn the_last_node_but_one_is_not_drained_until_the_others_are_retired() {
         let mut case = Case::new("abc");
-        Arc::make_mut(&mut case.cluster.shards[0]).owner = Some(NodeId(0));
-        for node in [1, 2] {
-            Arc::make_mut(&mut case.cluster.members[node]).membership = Membership::Draining;
-        }
-        assert!(case.census().is_drained(NodeId(1)) && case.census().is_drained(NodeId(2)));
-        case.inventory(0).lacking.push(DELTA);
-        assert!(!case.census().is_drained(NodeId(1)), "it has the last copy");
+        let mut refusal_after = |membership| {
+            Arc::make_mut(&mut case.cluster.members[2]).membership = membership;
+            case.census().refusal_reason(&Admin::DrainNode("n1".into()))
+        };
+        assert!(refusal_after(Membership::Draining).unwrap().contains("node n2 is draining too"));
+        assert_eq!((refusal_after(Membership::Active), refusal_after(Membership::Retired)), (None, None));
     }
 }
