@@ -15,3 +15,9 @@ covers the outage has them.
 
 **Tests.** `what_was_gained_while_no_sample_reached_the_sink_is_booked_on_no_single_minute`. Two older tests expected a definite total from samples 40
 s and 20 minutes before a range. They now have a sample 10 s before it, and the same expected values.
+
+**A tester of the fixes** found that any later run on the sink then turned a finished day's totals null. They now stay if no minute follows the last
+sample's (`a_later_run_leaves_a_finished_ones_totals_as_they_were`).
+
+**Still open.** Time jumps after a wait, so a gap that begins in a minute's last 20 s goes wholly to the next minute's `feed_gap_ms`. `report gaps`
+has it right. `a_gap_that_begins_in_a_minutes_last_seconds_is_not_denied_there` is expected to fail.

@@ -80,6 +80,13 @@ impl Feeds {
         self.last_us.is_some_and(|last_us| last_us.saturating_add(TapHealth::REACH_US) < time_us)
     }
 
+    /// Whether the run that took the samples was over before the next minute. `minutes` are the last in the
+    /// range that has summaries, and the first after it.
+    pub fn end_with_their_run(&self, minutes: [u64; 2]) -> bool {
+        let sampled = self.last_us.map_or(0, |last_us| last_us / MINUTE_US);
+        minutes[0] <= sampled && minutes[1] > sampled + 1
+    }
+
     /// For samples that end short of the range's end: keeps only the totals that `later`, a minute after the range,
     /// shows unchanged.
     pub fn confirm(&mut self, later: &Summary) {

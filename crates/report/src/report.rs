@@ -63,9 +63,10 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
     let mut missing = MissingTaps::within(range.clone());
-    let (mut rows, mut ends_with_traffic) = (Vec::new(), false);
+    let (mut rows, mut ends_with_traffic, mut last_minute) = (Vec::new(), false, 0);
     let read = load::each_minute(sink, range.clone(), wanted).try_for_each(|(minute, mut summary)| {
         ends_with_traffic = minute + 1 == range.end && has_traffic(&summary);
+        last_minute = minute;
         missing.add(minute, &summary);
         doubts.add(&summary);
         if kind == Kind::Taps {
@@ -91,8 +92,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     // If nothing follows, the run is over, and so are its gaps and drops.
     if range.end < u64::MAX
         && feeds.end_short_of(range.end.saturating_mul(MINUTE_US))
-        && let Some((_, later)) =
+        && let Some((later_minute, later)) =
             std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?
+        && !feeds.end_with_their_run([last_minute, later_minute])
     {
         feeds.confirm(&later);
     }

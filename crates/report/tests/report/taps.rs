@@ -143,6 +143,20 @@ async fn what_was_gained_while_no_sample_reached_the_sink_is_booked_on_no_single
 }
 
 #[tokio::test]
+async fn a_later_run_leaves_a_finished_ones_totals_as_they_were() {
+    let runs = sampled(&[("08:00:10", 0), ("08:00:20", 7), ("11:00:10", 0)]).await;
+    assert_eq!(dropped(&runs, "08:00", "09:00").await, Some(7));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the gap's first seconds are booked on the next minute")]
+async fn a_gap_that_begins_in_a_minutes_last_seconds_is_not_denied_there() {
+    let stall = sampled(&[("08:00:34", 0), ("08:00:44", 0), ("08:01:24", 40_000)]).await;
+    let first = dropped(&stall, "08:00", "08:01").await;
+    assert_ne!(first, Some(0), "the gap's first seconds are booked on the next minute");
+}
+
+#[tokio::test]
 async fn totals_of_two_runs_at_one_time_are_not_added_over_and_over() {
     let times = ["08:00:01", "08:00:11", "08:00:15", "08:00:21", "08:00:25", "08:00:31"];
     let over = async |totals: [u64; 6]| {
