@@ -8,6 +8,7 @@ mod direct_io;
 mod disk;
 mod driver;
 mod founding;
+mod free_space;
 mod handle;
 mod joining;
 mod listener;
@@ -166,6 +167,7 @@ async fn join_and_serve(
     let state = services.consensus.state();
     let current = move || state.borrow().0.current();
     let foreign = tokio::spawn(sink.clone().watch(current, Peers::new(tls.clone()), sink::RENEWAL_INTERVAL));
+    tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
     let _upkeep = upkeep::spawn(sink.clone(), services.node.clone())?;
     let driver = Driver {
         me,

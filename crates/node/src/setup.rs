@@ -54,7 +54,6 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
         cores.min(DEFAULT_MAX_WORKERS),
     );
     let workers = options.workers.map_or(affordable, |workers| workers.get());
-    let disk = rustix::fs::statvfs(&options.data_dir)?;
     Ok(Tuning {
         max_lag_us: micros(config.max_lag),
         commit_interval_us: micros(config.commit_interval),
@@ -62,9 +61,14 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
         workers,
         memory_bytes,
         usable_bytes: budget::usable_bytes(memory_bytes, config.shards, config.taps.len(), workers)?,
-        // The disk holds as much again for other nodes, and the shards' state beside that.
-        outbox_bytes: (disk.f_bavail * disk.f_frsize / 4).max(1 << 20),
+        outbox_bytes: outbox_bytes(&options.data_dir)?,
     })
+}
+
+/// The disk holds as much again for other nodes, and the shards' state beside that.
+pub fn outbox_bytes(data_dir: &std::path::Path) -> std::io::Result<u64> {
+    let disk = rustix::fs::statvfs(data_dir)?;
+    Ok((disk.f_bavail * disk.f_frsize / 4).max(1 << 20))
 }
 
 /// The room that pack files leave for the Raft log. A node that cannot write that exits, and cannot start again.

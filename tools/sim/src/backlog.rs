@@ -35,6 +35,19 @@ fn outbox_bytes(world: &World) -> f64 {
 }
 
 #[test]
+fn the_outbox_takes_room_that_the_disk_has_gained_since_the_start() {
+    let outage = Fault { at_us: OUTAGE_US, for_us: OUTAGE_US, kind: Kind::SinkOutage, node: None, tap: 0 };
+    let mut scenario = scenario(1, vec![outage]);
+    scenario.tuning.outbox_bytes = 1;
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.run_until(STEADY_US).unwrap();
+    world.post(world.current_process(0), 0, crosstap_cluster::node::Input::OutboxRoom(u64::MAX));
+    world.run_until(OUTAGE_OVER_US).unwrap();
+    assert!(world.raft.cluster.lowest_position_us() > world.capture_time_us(OUTAGE_OVER_US - 10 * SECOND));
+}
+
+#[test]
 fn after_an_outage_the_outbox_shrinks_on_a_link_with_little_headroom() {
     let outage = Fault {
         at_us: OUTAGE_US,

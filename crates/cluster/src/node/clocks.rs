@@ -20,7 +20,7 @@ pub(crate) struct NodeClocks {
     /// This and `voted` come with the time at which they held.
     own: Option<(ClockSample, SteadyTime)>,
     voted: Option<(u64, SteadyTime)>,
-    /// The last vote in which this node's clock was not the only one.
+    /// The last vote in which this node's clock was not the only one, with ties going to the one before.
     compared: Option<(u64, SteadyTime)>,
     started_at: Option<SteadyTime>,
     /// The last vote had other clocks, at least half of the live taps' among them, and none disagreed.
@@ -97,7 +97,10 @@ impl NodeClocks {
         let sources: Vec<_> = sources.collect();
         self.voted = vote(&sources, &tie_breakers).map(|winner| (winner.time_us, now));
         if sources.len() > 1 {
-            self.compared = self.voted;
+            // While taps are silent, a clock that is behind catches up with what is committed, and would win a tie.
+            let previous_us = self.compared.map(|(time_us, at)| time_us.saturating_add(now - at));
+            let winner = vote(&sources, &TieBreakers { previous_us, ..tie_breakers });
+            self.compared = winner.map(|winner| (winner.time_us, now));
         }
         let agrees = |source: &ClockSource| {
             self.voted.is_some_and(|(time_us, _)| source.sample.wall_us.abs_diff(time_us) <= ROUND_TRIP_US)
@@ -233,5 +236,22 @@ mod tests {
     #[test]
     fn taps_that_stay_away_do_not_keep_the_others_from_outvoting_a_lone_node() {
         assert_eq!(errors_h(&[(-1, 0), (-1, 0), (0, 60)]), [-1]);
+    }
+
+    #[test]
+    fn deadlines_keep_the_taps_time_through_a_stall_though_the_nodes_own_clock_is_behind() {
+        let (cluster, mut clocks) = (ClusterState::sample(&[EPOCH_US]), NodeClocks::default());
+        for us in (0..30).map(|second| second * SECOND) {
+            let now = SteadyTime::from_micros(us);
+            let sample = |host, behind_us| {
+                let read = Now { steady: now, uptime_us: us, wall_us: EPOCH_US + us - behind_us };
+                HostClock::new(ClockId { host, process: host }, read).sample(read)
+            };
+            clocks.handle_own(sample(99, 15 * SECOND), now);
+            clocks.handle_node(NodeId(0), Some(sample(99, 15 * SECOND)), now);
+            clocks.handle_tap(0, Some(sample(0, 0)), now);
+            clocks.vote(&cluster, now);
+            assert_eq!(clocks.deadline_time_us(now), Some(EPOCH_US + us));
+        }
     }
 }

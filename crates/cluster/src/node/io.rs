@@ -70,6 +70,8 @@ pub enum Input {
         object_id: ObjectId,
     },
     Scrubbed,
+    /// What [`Tuning::outbox_bytes`](crate::settings::Tuning) would be if the node started now. Due now and then.
+    OutboxRoom(u64),
     Stored {
         request: RequestId,
         synced: bool,

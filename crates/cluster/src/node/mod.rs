@@ -167,6 +167,8 @@ impl Node {
         let cx = &mut self.cx;
         match input {
             Input::Tick => self.tick(),
+            // It does not shrink, since the outbox itself takes the room.
+            Input::OutboxRoom(bytes) => self.tuning.outbox_bytes = self.tuning.outbox_bytes.max(bytes),
             Input::Clock(sample) => self.clocks.handle_own(sample, now),
             Input::ClusterState(cluster) => self.handle_state(cluster),
             Input::Leader(leader) => {

@@ -104,7 +104,7 @@ impl Node {
     fn due_us(&self, present_us: u64) -> [u64; 3] {
         let schedule = &self.cx.cluster.settings.schedule;
         // A new agent's first watermark can be ahead of the clock, and take the present with it.
-        let wall_us = self.clocks.time_us(self.cx.now).unwrap_or(u64::MAX);
+        let wall_us = self.clocks.deadline_time_us(self.cx.now).unwrap_or(u64::MAX);
         let delay_us = |seen_us| self.lags.used_us(seen_us, self.cx.now).min(wall_us.saturating_sub(seen_us));
         let idle_us = |seen_us| schedule.deadline_us(seen_us) - seen_us;
         // For how long a record could have been closed if the taps had gone on as they ran.
