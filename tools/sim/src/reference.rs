@@ -108,7 +108,7 @@ impl Reference {
             world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
         };
         steps.retain(|_, slices| !slices.is_empty());
-        let track = |breaks_us: Vec<Range<u64>>| {
+        let track = |breaks_us: Vec<Range<u64>>, end_us: Option<u64>| {
             let (mut tracker, mut scratch) = (Tracker::new(schedule.clone(), HASH_KEY), Scratch::default());
             let mut kept =
                 Kept { records: Vec::new(), exporter: Exporter::new(world.workload.labels().into()) };
@@ -126,15 +126,20 @@ impl Reference {
         let breaks_us = &world.declarations.breaks_us;
         let with_earlier_ends = (1..1_u32 << breaks_us.len()).map(|reached| {
             let is_reached = |index: &usize| reached >> index & 1 == 1;
-            track((0..breaks_us.len()).filter(is_reached).map(|index| breaks_us[index].clone()).collect())
-                .records
+            track(
+                (0..breaks_us.len()).filter(is_reached).map(|index| breaks_us[index].clone()).collect(),
+                end_us,
+            )
+            .records
         });
-        let with_earlier_ends = with_earlier_ends.collect();
-        let ends_in_the_past = (!taps_stay && world.declarations.latest_end_us > end_us)
-            || world.raft.cluster.taps.iter().any(|tap| {
+        let withdrawn_us = world.declarations.latest_end_us.filter(|&us| !taps_stay && Some(us) > end_us);
+        let with_withdrawn_end = withdrawn_us.map(|us| track(Vec::new(), Some(us)).records);
+        let with_earlier_ends = with_earlier_ends.chain(with_withdrawn_end).collect();
+        let ends_in_the_past =
+            world.raft.cluster.taps.iter().any(|tap| {
                 !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
             });
-        let Kept { records, mut exporter } = track(Vec::new());
+        let Kept { records, mut exporter } = track(Vec::new(), end_us);
         let files = seal("reference", vec![exporter.cut()]);
         let summaries = Summaries::of(files.iter().map(|file| (file.path.as_str(), &file.bytes[..], 0)));
         Reference {
