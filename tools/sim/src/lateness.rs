@@ -28,15 +28,17 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
     }
     let (deadlines, gaps) = (Deadlines::new(world), possible_gaps(world));
     let start_us = |seen_us| {
+        // An order can shorten the timeout of a record that was exported before it.
+        let orders = world.backdated_orders_us().filter(|us| !us.is_empty() && seen_us < us.start);
         if are_taps_spared {
-            return scenario.layout.ceil(seen_us + 1);
+            // Only a tap that is out of reach has records exported before the time that an order is dated to.
+            let orders = orders.filter(|_| scenario.faults.iter().any(|fault| cuts_taps(fault.kind)));
+            return orders.map(|us| us.end).fold(scenario.layout.ceil(seen_us + 1), u64::max);
         }
         // The cluster counts from when it gave a tap up, which is within that tap's gap.
         let absences =
             gaps.iter().filter(|gap| gap.give_up_from_us.is_some() && gap.span_us.start <= seen_us);
         let heard_us = deadlines.start_us(seen_us) + SECOND / 4;
-        // An order can shorten the timeout of a record that was exported before it.
-        let orders = world.backdated_orders_us().filter(|us| !us.is_empty() && seen_us < us.start);
         absences.map(|gap| gap.span_us.end).chain(orders.map(|us| us.end)).fold(heard_us, u64::max)
     };
     // The first agents start within a second of the traffic, and a wrong clock can stamp a packet before that.
