@@ -26,6 +26,11 @@ A small capture in mid-traffic now gets the narrow mark too, once the others go 
 A start 0.7 s late went unnoticed in 8 of the 12, where few connections begin. It now also counts if five directions are joined in mid-connection, and the lead is over twice `max-skew` and four times the tap's longest silence.
 That leaves 3, all at 200 packets a second. Asking only half a second of an answer to unseen packets left 6, and was dropped. Neither change added a mark in 200 sound sets that were cut at one instant, with clocks up to 0.4 s apart.
 
+**A second fault of the fix.** Another tester of the fixes found that the gap began four silences and a second after the stop, a second later than in 0.3.0. After lulls of 4.4 s, the 40 connections that
+the stop cut off timed out first, and were whole. So were connections that only the stopped tap showed, in 11 of 199 generated sets that stopped 1.3 or 2 s early. The first reading knows where all files end.
+If one goes on for over a second and four silences, the gap now begins at the last frame. Clock steps are taken out of those ends, which can cost one more reading.
+That tester also found that busy traffic counted only for a start up to a second late, so 1.2 or 10 s went unnoticed among long connections. That bound is gone.
+
 **Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
 have partial records for their first `idle-timeout`.
 
@@ -33,6 +38,8 @@ have partial records for their first `idle-timeout`.
 all of a short capture. A narrow mark would have to last as long as those connections, so it would have to be stored. A start of up to twice `max-skew` late goes unnoticed
 too if the taps' samples share no handshake, as on very busy links: the same bytes come from a clock that is ahead.
 On a light link, a start or stop within a second and within four of its longest silences can pass for one of them.
+The end of a long pipe, or of a separate `tap --read`, is not known beforehand. Beside those the gap still begins a second after the four silences.
+Dropping that second would make the narrow mark hit captures that stop together, since one stored time stands for both.
 
-**Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…`, `ends::a_busy_capture_…`, `ends::a_start_later_…` and `ends::a_late_start_shows_…`. In the cluster: `captures_that_stop_a_moment_apart_…`.
-Expected failure: `ends::a_capture_that_starts_a_moment_late_…`.
+**Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…`, `ends::a_busy_capture_…`, `ends::a_start_later_…`, `ends::a_start_over_…`, `ends::connections_that_…` and `ends::a_late_start_shows_…`. In the cluster: `captures_that_stop_a_moment_apart_…`.
+Expected failures: `ends::a_capture_that_starts_a_moment_late_…` and `ends::connections_that_a_stop_cuts_off_are_partial_beside_a_long_pipe`.

@@ -13,11 +13,15 @@ through the connections beyond that time. The older rules stay for differences u
 **Failed attempts.** Missing bytes alone did not show a tap in series. The routes alone called a route change a gap, until routes that are new or far too common counted against that.
 Marking every steady tap that was not shown to be quiet caught 4 more cuts, but marked 12 of 50 sets in which a tap's traffic had ceased. Now it marks none of those.
 
+**Two holes in the fix.** An independent tester of the fixes found both. Two taps in series that were absent together excused each other: 3,000 of 6,000 records were whole and `one_way`.
+The test now runs once more without all taps that are absent then. And ports that were used twice were left out, so a proxy left no connections: 20,000 of 60,000 were wrong.
+Each use now counts, known by the client's first sequence number. Reused ports are still left out if a tap shows them without any opening.
+
 **Cost.** One more reading, only where captures start or end apart. With the one for [clock steps](clock-steps-that-hide.md), 180 MB of which one file was cut took 1.3 to 1.6 s of CPU, not 0.9 s.
 Of 50 generated sets in which all of a tap's traffic moves to another that is in use, 11 more than before have a gap.
 
 **Limit.** A tap with few connections, or a small share that others show too, cannot be told from one whose traffic ceased. 15 cuts in 18 generated sets that were chosen for failing are still unmarked,
 with up to 89 records that differ, mostly in their taps and sightings.
 
-**Tests.** In `crates/analyze`: `ends::a_capture_that_starts_or_ends_between_…`, `ends::a_tap_in_series_…` and `ends::a_tap_whose_short_connections_…`.
+**Tests.** In `crates/analyze`: `ends::a_capture_that_starts_or_ends_between_…`, `ends::a_tap_in_series_…`, `ends::taps_in_series_…`, `ends::a_late_start_or_early_end_shows_…` and `ends::a_tap_whose_short_connections_…`.
 `unnoticed::a_late_start_or_early_end_…` shows the limit, and is expected to fail.

@@ -8,4 +8,7 @@
 
 **Fix.** Such a file is a gap between the two files whose names enclose its own. The tap's end still counts as broken too.
 
+**A hole in the fix.** An independent tester of the fixes found that a file of 0 bytes was left out of its folder before it could be placed. It is now a gap too,
+if its name has the rotation's pattern. It still does not fail the command.
+
 **Test.** `gaps::a_file_that_is_cut_before_…` in `crates/analyze`.

@@ -22,6 +22,7 @@ pub struct Census {
     connections: Vec<Connection>,
     /// By tap: its first and last packet, on the corrected clock.
     spans_us: Vec<(u64, u64)>,
+    margin_us: u64,
 }
 
 struct Connection {
@@ -51,18 +52,28 @@ struct Tally {
 /// What one tap shows of one side.
 #[derive(Clone, Copy, Default)]
 struct Sent {
-    /// The sequence number of its SYN, and whether another followed.
+    /// The sequence number of its SYN.
     syn: Option<u32>,
-    is_reused: bool,
     /// These count a SYN and a FIN, as sequence numbers do.
     bytes: u64,
     acknowledged_bytes: u64,
     highest_ack: Option<u32>,
 }
 
-/// One tap's connections by their hashes, with their first and last time.
+/// What one tap shows of one use of a pair of addresses and ports.
+#[derive(Default)]
+struct Use {
+    /// The sequence number of the client's SYN, which a SYN-ACK tells too.
+    opening: Option<u32>,
+    first_us: u64,
+    last_us: u64,
+    sides: [Sent; 2],
+}
+
+/// One tap's connections by their hashes.
 struct Count {
-    connections: HashMap<u64, (u64, u64, [Sent; 2])>,
+    connections: HashMap<u64, Vec<Use>>,
+    uses: usize,
     highest_hash: u64,
     span_us: Option<(u64, u64)>,
 }
@@ -71,7 +82,7 @@ impl Sent {
     fn add(&mut self, Parsed { brief, .. }: &Parsed) {
         let flags = brief.flags();
         if flags.any(Flags::SYN) {
-            self.is_reused |= *self.syn.get_or_insert(brief.seq()) != brief.seq();
+            self.syn = Some(brief.seq());
         }
         self.bytes +=
             u64::from(brief.end.wrapping_sub(brief.seq())) + u64::from(flags.any(Flags::SYN | Flags::FIN));
@@ -86,7 +97,8 @@ impl Sent {
 
 impl Count {
     fn of(tap: &CapturedTap, max_connections: usize) -> Count {
-        let mut count = Count { connections: HashMap::default(), highest_hash: u64::MAX, span_us: None };
+        let mut count =
+            Count { connections: HashMap::default(), uses: 0, highest_hash: u64::MAX, span_us: None };
         let (mut parser, mut packet) = (Parser::default(), Parsed::default());
         for file in &tap.files {
             file.look_at_frames(&tap.interfaces, |frame| {
@@ -103,48 +115,79 @@ impl Count {
         self.span_us.get_or_insert((time_us, time_us)).1 = time_us;
         let Name { key_hash, sender } = Name::of(&packet.flow);
         if key_hash <= self.highest_hash {
-            let (_, last_us, sides) =
-                self.connections.entry(key_hash).or_insert((time_us, 0, Default::default()));
-            *last_us = time_us;
-            sides[sender as usize].add(packet);
+            let (brief, uses) = (&packet.brief, self.connections.entry(key_hash).or_default());
+            let is_syn = brief.flags().any(Flags::SYN);
+            let is_over = |known: &Use| {
+                is_syn && known.sides[sender as usize].syn.is_some_and(|syn| syn != brief.seq())
+            };
+            if uses.last().is_none_or(is_over) {
+                uses.push(Use { first_us: time_us, ..Use::default() });
+                self.uses += 1;
+            }
+            if let Some(current) = uses.last_mut() {
+                let opening =
+                    if brief.flags().any(Flags::ACK) { brief.ack.wrapping_sub(1) } else { brief.seq() };
+                current.opening = current.opening.or(is_syn.then_some(opening));
+                current.last_us = time_us;
+                current.sides[sender as usize].add(packet);
+            }
         }
-        if self.connections.len() > max_connections {
+        if self.uses > max_connections {
             self.highest_hash /= 2;
             self.connections.retain(|&hash, _| hash <= self.highest_hash);
+            self.uses = self.connections.values().map(Vec::len).sum();
         }
     }
 }
 
 impl Connection {
+    fn of(hash: u64, uses: &[(usize, Use)]) -> Connection {
+        Connection {
+            hash,
+            first_us: uses.iter().map(|(_, own)| own.first_us).min().unwrap_or(0),
+            last_us: uses.iter().map(|(_, own)| own.last_us).max().unwrap_or(0),
+            sightings: uses.iter().map(|(tap, own)| (*tap, own.sides)).collect(),
+        }
+    }
+
+    /// Those of one pair of addresses and ports. Several can be told apart only if each tap shows their openings.
+    fn all_of((hash, mut uses): (u64, Vec<(usize, Use)>)) -> Vec<Connection> {
+        let single = Connection::of(hash, &uses);
+        if single.has_one_opening() || uses.iter().any(|(_, own)| own.opening.is_none()) {
+            return vec![single];
+        }
+        uses.sort_by_key(|(_, own)| own.opening);
+        uses.chunk_by(|a, b| a.1.opening == b.1.opening).map(|uses| Connection::of(hash, uses)).collect()
+    }
+
     fn side(&self, side: usize) -> impl Iterator<Item = (usize, &Sent)> {
         self.sightings.iter().map(move |(tap, sides)| (*tap, &sides[side]))
     }
 
     fn has_one_opening(&self) -> bool {
         let syns = |side| self.side(side).filter_map(|(_, sent)| sent.syn);
-        let is_single =
-            |side| syns(side).min() == syns(side).max() && self.side(side).all(|(_, sent)| !sent.is_reused);
+        let is_single = |side| syns(side).min() == syns(side).max();
         syns(0).chain(syns(1)).next().is_some() && is_single(0) && is_single(1)
     }
 
-    /// Whether this tap shows some of it, and whether another shows its opening.
-    fn passes(&self, tap: usize) -> (bool, bool) {
+    /// Whether this tap shows some of it, and whether one that is not left out shows its opening.
+    fn passes(&self, tap: usize, left_out: &[usize]) -> (bool, bool) {
         let shows_syn = |(other, sides): &(usize, [Sent; 2])| {
-            *other != tap && sides.iter().any(|sent| sent.syn.is_some())
+            !left_out.contains(other) && sides.iter().any(|sent| sent.syn.is_some())
         };
         (self.sightings.iter().any(|&(other, _)| other == tap), self.sightings.iter().any(shows_syn))
     }
 
-    fn route_without(&self, left_out: Option<usize>) -> Look {
-        let shows_syn = |&(tap, sent): &(usize, &Sent)| Some(tap) != left_out && sent.syn.is_some();
+    fn route_without(&self, left_out: &[usize]) -> Look {
+        let shows_syn = |&(tap, sent): &(usize, &Sent)| !left_out.contains(&tap) && sent.syn.is_some();
         let mut route =
             [0, 1].map(|side| Vec::from_iter(self.side(side).filter(shows_syn).map(|(tap, _)| tap)));
         route.sort_unstable();
         Look::Route(route)
     }
 
-    fn shortness_without(&self, left_out: Option<usize>) -> Look {
-        let side = |side| self.side(side).filter(|&(tap, _)| Some(tap) != left_out).map(|(_, sent)| sent);
+    fn shortness_without(&self, left_out: &[usize]) -> Look {
+        let side = |side| self.side(side).filter(|(tap, _)| !left_out.contains(tap)).map(|(_, sent)| sent);
         Look::Short([(0, 1), (1, 0)].into_iter().any(|(own, other)| {
             let shown_bytes: u64 = side(own).map(|sent| sent.bytes).sum();
             side(other).any(|sent| sent.acknowledged_bytes > shown_bytes)
@@ -162,18 +205,11 @@ impl Census {
         let counts: Vec<_> = taps.par_iter().map(|tap| Count::of(tap, max_connections)).collect();
         let highest_hash = counts.iter().map(|count| count.highest_hash).min()?;
         let spans_us = Vec::from_iter(counts.iter().map(|count| count.span_us.unwrap_or((u64::MAX, 0))));
-        let mut all = HashMap::<_, Connection>::default();
+        let mut all = HashMap::<_, Vec<_>>::default();
         for (tap, count) in counts.into_iter().enumerate() {
             let kept = count.connections.into_iter().filter(|&(hash, _)| hash <= highest_hash);
-            for (hash, (first_us, last_us, sides)) in kept {
-                let known = all.entry(hash).or_insert(Connection {
-                    hash,
-                    first_us,
-                    last_us,
-                    sightings: Vec::with_capacity(1),
-                });
-                (known.first_us, known.last_us) = (known.first_us.min(first_us), known.last_us.max(last_us));
-                known.sightings.push((tap, sides));
+            for (hash, uses) in kept {
+                all.entry(hash).or_default().extend(uses.into_iter().map(|own| (tap, own)));
             }
         }
         // Sound captures cut off the connections at their own edges too.
@@ -181,7 +217,11 @@ impl Census {
         let until_us = spans_us.iter().map(|span_us| span_us.1).max()?.saturating_sub(margin_us);
         let is_kept =
             |own: &Connection| from_us <= own.first_us && own.last_us <= until_us && own.has_one_opening();
-        Some(Census { connections: all.into_values().filter(is_kept).collect(), spans_us })
+        Some(Census {
+            connections: all.into_iter().flat_map(Connection::all_of).filter(is_kept).collect(),
+            spans_us,
+            margin_us,
+        })
     }
 
     pub fn starts_late(&self, tap: usize) -> bool {
@@ -194,9 +234,16 @@ impl Census {
 
     /// `beyond_us` says how far a span of time reaches beyond the tap's, on the side in question.
     fn is_missing(&self, tap: usize, beyond_us: impl Fn(u64, u64) -> u64) -> bool {
-        self.connections.iter().any(|connection| connection.passes(tap) == (true, true))
-            && (self.shows(tap, &beyond_us, |connection| connection.last_us, Connection::shortness_without)
-                || self.shows(tap, &beyond_us, |connection| connection.first_us, Connection::route_without))
+        let shows = |left_out: &[usize]| {
+            self.connections.iter().any(|connection| connection.passes(tap, left_out) == (true, true))
+                && (self.shows(tap, left_out, &beyond_us, |own| own.last_us, Connection::shortness_without)
+                    || self.shows(tap, left_out, &beyond_us, |own| own.first_us, Connection::route_without))
+        };
+        // Taps in series that are absent together must not stand in for each other.
+        let is_absent =
+            |&other: &usize| beyond_us(self.spans_us[other].0, self.spans_us[other].1) <= self.margin_us;
+        let absent = Vec::from_iter((0..self.spans_us.len()).filter(is_absent));
+        shows(&[tap]) || (absent.len() > 1 && shows(&absent))
     }
 
     /// Goes through the connections beyond the tap's time, the nearest first, until their `look` shows that it is missing
@@ -204,9 +251,10 @@ impl Census {
     fn shows(
         &self,
         tap: usize,
+        left_out: &[usize],
         beyond_us: impl Fn(u64, u64) -> u64,
         settled_us: fn(&Connection) -> u64,
-        look: fn(&Connection, Option<usize>) -> Look,
+        look: fn(&Connection, &[usize]) -> Look,
     ) -> bool {
         let (mut tallies, mut beyond) = (HashMap::<Look, Tally>::default(), Vec::new());
         // All within its time, those that would look different without it, and those that would be seen even so.
@@ -216,10 +264,10 @@ impl Census {
             if let beyond_us @ 1.. = beyond_us(connection.first_us, settled_us(connection)) {
                 beyond.push((beyond_us, connection));
             } else if first_us <= connection.first_us && settled_us(connection) <= last_us {
-                let (with, (is_own, is_shared)) = (look(connection, None), connection.passes(tap));
+                let (with, (is_own, is_shared)) = (look(connection, &[]), connection.passes(tap, left_out));
                 within += 1.0;
                 if is_own
-                    && let without = look(connection, Some(tap))
+                    && let without = look(connection, left_out)
                     && without != with
                 {
                     own += 1.0;
@@ -240,7 +288,7 @@ impl Census {
             let reached = (f64::from(passed) / within).max(beyond_us as f64 / (last_us - first_us) as f64);
             // Traffic varies, so half as many more will do.
             evidence -= (reached - std::mem::replace(&mut stretch, reached)) * changed / 2.0;
-            let look = look(connection, None);
+            let look = look(connection, &[]);
             let is_route = matches!(look, Look::Route(_));
             let Tally { usual, more, beyond } = tallies.entry(look).or_default();
             *beyond += 1.0;

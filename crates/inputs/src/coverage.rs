@@ -5,8 +5,10 @@
 
 use crosstap_packet::Flow;
 use foldhash::HashMap;
+use rayon::prelude::*;
 
 use crate::census::Census;
+use crate::clocks::Steps;
 use crate::flows::{BUSY_DIRECTIONS, Direction, ahead};
 use crate::sample::Sample;
 use crate::seconds;
@@ -74,6 +76,16 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
         }
         (tap.end, tap.margin_us) = (if ends_early { End::Early } else { end }, margin_us);
     }
+    let may_stop_early = |tap: &CapturedTap| {
+        matches!(tap.end, End::Abrupt | End::Unseen)
+            && tap.last_us().is_some_and(|last_us| last_us + margin_us < latest_us)
+    };
+    if taps.iter().any(may_stop_early) {
+        // A clock that steps forward only seems to go on for longer.
+        let ends_us = taps.par_iter().filter_map(|tap| Some(Steps::of(tap).undo_corrected(tap.last_us()?)));
+        let until_us = ends_us.max().unwrap_or(0);
+        taps.iter_mut().for_each(|tap| tap.all_until_us = until_us);
+    }
 }
 
 /// All taps' samples on the corrected clock.
@@ -127,10 +139,8 @@ impl AlignedSamples<'_> {
         // Steady traffic that a capture joins is in mid-connection, unless no connection ever gets anywhere.
         let is_joined = is_minority(midstream().map(was_rerouted))
             || flows.directions.values().all(|direction| direction.opened && !direction.has_data);
-        // Long connections can keep a tap busy though few begin. A longer lead is left to the other evidence.
-        let is_busy = lead_us <= self.margin_us
-            && lead_us > UNUSUAL * flows.longest_silence_us
-            && joined().count() >= BUSY_DIRECTIONS;
+        // Long connections can keep a tap busy though few begin.
+        let is_busy = lead_us > UNUSUAL * flows.longest_silence_us && joined().count() >= BUSY_DIRECTIONS;
         midstream().any(was_answered_unseen)
             || (is_joined
                 && lead_us > self.tolerance_us

@@ -37,6 +37,8 @@ pub struct Input {
     pub compression: Option<Compression>,
     pub contents: Contents,
     pub head: Head,
+    /// The empty files that were left out of its folder. One may be a lost part of its rotation.
+    pub empty_neighbours: Arc<[PathBuf]>,
     last_us: OnceLock<u64>,
     parts: OnceLock<Arc<Parts>>,
 }
@@ -81,7 +83,7 @@ pub fn survey(lists: Vec<List<PathBuf>>, pipes: &Arc<Pipes>) -> anyhow::Result<V
 }
 
 fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<Input>>, CaptureError> {
-    let mut files = Vec::new();
+    let (mut files, mut empty) = (Vec::new(), Vec::new());
     for file in list.files {
         match file {
             Err(error @ CaptureError { fault: Fault::Foreign, .. }) if list.folder.is_some() => {
@@ -89,10 +91,16 @@ fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<I
             }
             Ok(file) if file.size_bytes == 0 && list.folder.is_some() => {
                 tracing::warn!("{} is empty, and is left out", file.name());
+                empty.push(file.path);
             }
-            file => files.push(Arc::new(file?)),
+            file => files.push(file?),
         }
     }
+    let empty = Arc::from(empty);
+    let files = files
+        .into_iter()
+        .map(|file| Arc::new(Input { empty_neighbours: Arc::clone(&empty), ..file }))
+        .collect();
     Ok(List { name: list.name, folder: list.folder, files })
 }
 
@@ -105,9 +113,18 @@ impl Input {
         if let Some(pipe) = &mut pipe {
             pipe.wait_for_start(patience);
         }
-        let (contents, head, last_us, parts) = Default::default();
-        let mut input =
-            Input { path, pipe, size_bytes: 0, compression: None, contents, head, last_us, parts };
+        let (contents, head, empty_neighbours, last_us, parts) = Default::default();
+        let mut input = Input {
+            path,
+            pipe,
+            size_bytes: 0,
+            compression: None,
+            contents,
+            head,
+            empty_neighbours,
+            last_us,
+            parts,
+        };
         match input.look() {
             // A file that is merely cut short must not stop the others from being read: it is reported in its turn.
             Ok(()) | Err(Fault::Empty | Fault::Truncated { .. }) => Ok(input),

@@ -1,5 +1,6 @@
 //! Reads one tap's files as one capture on the corrected clock, and says where it has gaps.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,6 +9,7 @@ use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP_US, 
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_slice::STOPPING_US;
 
+use crate::clocks::Steps;
 use crate::coverage::UNUSUAL;
 use crate::input::Input;
 use crate::tail::Tail;
@@ -57,11 +59,12 @@ pub struct Reader {
 
 impl Reader {
     pub(crate) fn new(mut tap: CapturedTap) -> Reader {
-        let (mut gaps, step_finder) = (std::mem::take(&mut tap.gaps), tap.step_finder.take());
+        // The gaps that the files tell of by their own timestamps.
+        let (mut gaps, mut told) = (std::mem::take(&mut tap.gaps), Vec::new());
         let first_us = tap.first_us().unwrap_or(0);
         for (at, file) in tap.files.iter().enumerate() {
             let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
-            gaps.extend(
+            told.extend(
                 dropped.map(|dropped| within_neighbours(span_us(dropped, &tap.files[..at]), &tap, at)),
             );
             if file.contents.is_corrupt {
@@ -69,7 +72,7 @@ impl Reader {
                 tracing::warn!(
                     "{name}: its compression is damaged, so any frame may be wrong and its records are partial"
                 );
-                gaps.push(within_neighbours(0..u64::MAX, &tap, at));
+                told.push(within_neighbours(0..u64::MAX, &tap, at));
             }
             if file.contents.order_of(&tap.interfaces).has_two_clocks() {
                 let name = file.name();
@@ -85,6 +88,13 @@ impl Reader {
                 );
             }
         }
+        if !told.is_empty() {
+            let steps = Steps::of(&tap);
+            gaps.extend(
+                told.iter().map(|gap| steps.undo_corrected(gap.start)..steps.undo_corrected(gap.end)),
+            );
+        }
+        let step_finder = tap.step_finder.take();
         let restarting =
             tap.files.iter().find(|file| file.head.restarts && tap.interfaces == Interfaces::All);
         if let Some(file) = restarting {
@@ -96,9 +106,13 @@ impl Reader {
         let timed = || tap.files.iter().filter(|file| file.head.first_us.is_some());
         let paths: Vec<_> = tap.paths().collect();
         let mut skips = names::skips(&paths);
-        for lost in tap.files.iter().filter(|file| file.is_lost()) {
+        let mut lost = BTreeSet::from_iter(tap.files.iter().flat_map(|file| file.empty_neighbours.iter()));
+        let patterns = BTreeSet::from_iter(paths.iter().map(|path| names::Numbered::of(path).texts));
+        lost.retain(|path| patterns.contains(&names::Numbered::of(path).texts));
+        lost.extend(tap.files.iter().filter(|file| file.is_lost()).map(|file| &file.path));
+        for lost in lost {
             for (skips, pair) in skips[1..].iter_mut().zip(paths.windows(2)) {
-                *skips |= names::is_between(pair[0], &lost.path, pair[1]);
+                *skips |= names::is_between(pair[0], lost, pair[1]);
             }
         }
         Reader {
@@ -316,6 +330,12 @@ impl Reader {
             End::Quiet => None,
             End::CutOff => Some(clock.last_us() + STOPPING_US),
             End::Unseen if !self.tail.is_abrupt() => None,
+            // The silence is only the evidence. Connections that the stop cut off could time out within it.
+            End::Abrupt | End::Unseen
+                if clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us) < self.tap.all_until_us =>
+            {
+                Some(clock.last_us())
+            }
             End::Abrupt | End::Unseen => {
                 Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us + STOPPING_US))
             }

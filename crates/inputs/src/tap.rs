@@ -33,6 +33,8 @@ pub struct CapturedTap {
     pub(crate) end: End,
     /// Taps that start or end this close together do so at the same time.
     pub(crate) margin_us: u64,
+    /// The last of all taps is known to go on until then, on the corrected clock.
+    pub(crate) all_until_us: u64,
     /// It has a pipe, and no TCP has been seen yet.
     pub(crate) may_be_unreadable: bool,
     pub(crate) first_stamp_us: Option<u64>,
@@ -71,6 +73,7 @@ impl CapturedTap {
             gaps: Vec::new(),
             end: End::Unseen,
             margin_us: coverage::margin_us(0),
+            all_until_us: 0,
             step_finder: None,
             may_be_unreadable: false,
         }

@@ -73,12 +73,17 @@ impl TapClock {
     pub fn advance(&mut self, frame: Frame, repair: Repair, report: &mut dyn FnMut(Range<u64>)) -> u64 {
         let has_stepped = self.follow_step(&frame, repair);
         let time_us = frame.time_us.saturating_add_signed(-self.offset_us);
-        if repair.after_gap || has_stepped {
-            self.unplanned_gaps += 1;
-            self.report(if self.has_begun { self.last_us } else { time_us }..time_us + 1, report);
+        let is_after_gap = repair.after_gap || has_stepped;
+        self.unplanned_gaps += u64::from(is_after_gap);
+        // Gaps are reported in the order of their starts.
+        if is_after_gap && self.has_begun {
+            self.report(self.last_us..time_us + 1, report);
         }
         while let Some(gap) = self.planned.pop_front_if(|gap| gap.start <= time_us) {
             self.report(gap, report);
+        }
+        if is_after_gap && !self.has_begun {
+            self.report(time_us..time_us + 1, report);
         }
         // A negative time wraps round to beyond this.
         self.next_gap_us = self.planned.front().map_or(i64::MAX as u64, |gap| gap.start.min(i64::MAX as u64));

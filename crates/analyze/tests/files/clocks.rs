@@ -345,3 +345,21 @@ fn a_step_that_is_corrected_leaves_later_records_whole() {
     let run = Folder::of(&[("a", pcap(&frames)), ("b", pcap(&b))]).run("a b");
     assert_eq!(run.partial()[1000..], [false; 500]);
 }
+
+#[test]
+fn a_long_step_after_the_first_few_connections_is_a_gap() {
+    let one = |at: u16| download(10_000 + at, i64::from(at) * SECOND, 1, 1000);
+    let (b, a) = split(&Vec::from_iter((0..7000).flat_map(one)));
+    for at_s in [4, 7] {
+        assert_step_spoils_no_whole_record(&a, &b, at_s, 3600 * SECOND);
+    }
+}
+
+/// An open bug: see journal/bugs/clock-steps-that-hide.md.
+#[test]
+#[should_panic(expected = "a whole record is wrong after 1 s")]
+fn a_long_step_after_the_first_connection_is_a_gap() {
+    let one = |at: u16| download(2_000 + at, i64::from(at) * SECOND, 1, 1000);
+    let (b, a) = split(&Vec::from_iter((0..7000).flat_map(one)));
+    assert_step_spoils_no_whole_record(&a, &b, 1, 3600 * SECOND);
+}

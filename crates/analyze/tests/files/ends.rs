@@ -235,3 +235,86 @@ fn a_tap_in_series_is_missing_unless_its_traffic_has_ceased() {
     all.retain(|frame| frame.time_us < START_US + 150 * SECOND || !passes_b(frame));
     assert!(!two_taps(&all, &during(&b, 0..150)).partial().contains(&true));
 }
+
+/// Ten connections with a segment every 50 ms.
+fn long_downloads(start_s: i64, seconds: u32) -> Vec<Frame> {
+    let one = |at: u16| {
+        download(
+            100 + 10 * start_s as u16 + at,
+            start_s * SECOND + i64::from(at) * 5_000,
+            20 * seconds,
+            50_000,
+        )
+    };
+    let mut frames = Vec::from_iter((0..10).flat_map(one));
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+#[test]
+fn connections_that_a_stop_cuts_off_are_partial_though_the_tap_had_long_lulls() {
+    let jobs = [long_downloads(0, 10), long_downloads(16, 10), long_downloads(32, 10)].concat();
+    let other = download(1, 0, 100, SECOND);
+    two_taps(&other, &during(&jobs, 0..34)).assert_right_or_partial(&two_taps(&other, &jobs));
+}
+
+#[test]
+fn connections_that_only_a_stopped_tap_shows_are_partial_once_the_others_go_on_for_a_second() {
+    let other = during(&download(1, 0, 2000, 10_000), 0..10);
+    let run = two_taps(&other, &before(&long_downloads(0, 20), 8_985_000));
+    assert_eq!(run.partial(), [true; 11]);
+}
+
+#[test]
+fn a_start_over_a_second_late_shows_among_long_connections_that_pass_no_other_tap() {
+    let (other, frames) = (download(1, 0, 100, SECOND), long_downloads(0, 100));
+    assert!(!two_taps(&other, &frames).partial().contains(&true));
+    for late_s in [2, 10] {
+        assert_eq!(two_taps(&other, &during(&frames, late_s..999)).partial(), [true; 11]);
+    }
+}
+
+#[test]
+fn taps_in_series_that_are_missing_together_do_not_excuse_each_other() {
+    let (a, b) = one_at_a_time(false);
+    let run = |b: &[Frame]| {
+        Folder::of(&[("a", pcap(&a)), ("b", pcap(b)), ("c", pcap(&shifted(b, 200)))]).run("a b c")
+    };
+    let whole = run(&b);
+    assert!(!whole.partial().contains(&true));
+    run(&during(&b, 0..150)).assert_right_or_partial(&whole);
+    run(&during(&b, 150..300)).assert_right_or_partial(&whole);
+}
+
+#[test]
+fn a_late_start_or_early_end_shows_though_a_client_goes_round_its_ports() {
+    let one = |at: u16| {
+        let mut frames = download(20_000 + at % 2000, i64::from(at) * 100_000, 1, 1000);
+        for frame in &mut frames {
+            // The highest bytes of the sequence and acknowledgement numbers.
+            [38, 42].into_iter().for_each(|byte| frame.data[byte] += (at / 2000) as u8);
+        }
+        frames
+    };
+    let (a, b) = split(&Vec::from_iter((0..6000).flat_map(one)));
+    let whole = two_taps(&a, &b);
+    assert!(!whole.partial().contains(&true));
+    two_taps(&a, &during(&b, 0..400)).assert_right_or_partial(&whole);
+    two_taps(&a, &during(&b, 200..600)).assert_right_or_partial(&whole);
+}
+
+/// An open bug: see journal/bugs/captures-that-stop-apart.md.
+#[test]
+#[should_panic(expected = "a connection that was cut off is whole")]
+fn connections_that_a_stop_cuts_off_are_partial_beside_a_long_pipe() {
+    let jobs = [long_downloads(0, 10), long_downloads(16, 10), long_downloads(32, 10)].concat();
+    let folder = Folder::of(&[("b", pcap(&during(&jobs, 0..34)))]);
+    // What is held of the pipe beforehand ends before the stop.
+    let dense = [download(1, 0, 40_000, 200), download(2, 9 * SECOND, 40_000, 200)].concat();
+    folder.add_pipe("a", pcap(&[dense, download(3, 18 * SECOND, 80, SECOND)].concat()));
+    let run = folder.run("a b");
+    let is_cut_off =
+        |record: &&crosstap_record::Record| record.first_seen_us as i64 >= START_US + 32 * SECOND;
+    let mut cut_off = run.records.iter().filter(is_cut_off);
+    assert!(cut_off.all(|record| record.partial_scope().is_some()), "a connection that was cut off is whole");
+}

@@ -443,7 +443,7 @@ fn a_file_that_is_cut_before_its_first_frame_ends_is_a_gap_in_its_place() {
     let (counted, ring) = (["0", "1", "2", "3", "4"], ["2", "3", "4", "0", "1"]);
     let names = [counted, ring].map(|numbers| numbers.map(|number| format!("b/b.pcap{number}")));
     for names in names.into_iter().chain([counted.map(|minute| format!("b/b-100{minute}.pcap"))]) {
-        for left_bytes in [10, 60] {
+        for left_bytes in [0, 10, 60] {
             let minutes = (0..5).map(|minute| pcap(&during(&b, minute * 60..minute * 60 + 60)));
             let mut files = Vec::from_iter(names.iter().map(String::as_str).zip(minutes));
             files[2].1.truncate(left_bytes);
@@ -506,4 +506,45 @@ fn no_record_of_a_file_that_fails_its_checksum_is_whole() {
         let partial = Folder::of(&[("t.pcap0", bytes), ("t.pcap1", later)]).run("*").partial();
         assert_eq!(partial.iter().position(|partial| !partial), Some(partial.len() - 1));
     }
+}
+
+#[test]
+fn an_empty_file_of_another_name_is_no_gap() {
+    let frames = downloads(30, 10 * SECOND, 1);
+    let minutes = (0..5).map(|minute| pcap(&during(&frames, minute * 60..minute * 60 + 60)));
+    let names = ["b/b.pcap2", "b/b.pcap3", "b/b.pcap4", "b/b.pcap0", "b/b.pcap1"];
+    let mut files = Vec::from_iter(names.into_iter().zip(minutes));
+    files.push(("b/done", Vec::new()));
+    assert!(!Folder::of(&files).run("b").partial().contains(&true));
+}
+
+#[test]
+fn a_drop_before_the_first_frame_leaves_a_late_start_its_gap() {
+    let (a, b) = split(&downloads(1000, 100_000, 1));
+    let mut file = PcapNg::new(1);
+    during(&b, 60..100).iter().enumerate().for_each(|(at, frame)| file.frame(0, frame, (at == 0).into()));
+    Folder::of(&[("a", pcap(&a)), ("b", file.0)]).run("a b").assert_right_or_partial(&two_taps(&a, &b));
+}
+
+#[test]
+fn drops_after_a_clock_step_are_a_gap_at_their_corrected_time() {
+    let taps = generated("carrier,taps=2,pps=5k,duration=60s");
+    let is_marked = |dropped: u32| {
+        let (mut file, step_us) = (PcapNg::new(1), 3600 * SECOND);
+        during(&taps[1], 0..30).iter().for_each(|frame| file.frame(0, frame, 0));
+        for second in 30..60 {
+            shifted(&during(&taps[1], second..second + 1), step_us).iter().for_each(|f| file.frame(0, f, 0));
+            file.statistics(
+                0,
+                START_US + (second + 1) * SECOND + step_us,
+                if second < 55 { 0 } else { dropped },
+            );
+        }
+        let run = Folder::of(&[("a", pcap(&taps[0])), ("b", file.0)]).run("a b");
+        let is_late = |us: u64| (55..56).contains(&((us as i64 - START_US) / SECOND));
+        let mut late =
+            run.records.iter().zip(run.partial()).filter(|(record, _)| is_late(record.first_seen_us));
+        late.all(|(_, is_partial)| is_partial)
+    };
+    assert!(is_marked(150) && !is_marked(0));
 }

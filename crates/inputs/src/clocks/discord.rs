@@ -12,6 +12,8 @@ use crate::sieve::Role;
 const MIN_RUN: usize = 4;
 /// A queue between two taps may hold a packet this much longer.
 const QUEUE_US: i64 = 750_000;
+/// Fewer will do at the start, if they are off by over this and by about a tap's longest silence, as before a step.
+const LONG_STEP_US: u64 = 60_000_000;
 
 /// A packet at one tap and its answer or copy at the other.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -19,6 +21,7 @@ struct Witness {
     /// At the tap with the lower number, and at the other.
     times_us: [u64; 2],
     agrees: bool,
+    is_off_by_silence: bool,
 }
 
 /// The pairs of taps that have such times, and those times on the corrected clock.
@@ -43,10 +46,16 @@ pub fn find(
         // A slow answer says nothing.
         if is_impossible || (second.is_prompt && delay_us <= limit_us) {
             let times_us = if from < to { [from_us, to_us] } else { [to_us, from_us] };
-            pairs
-                .entry((from.min(to), from.max(to)))
-                .or_default()
-                .push(Witness { times_us, agrees: !is_impossible });
+            let off_us = delay_us.unsigned_abs();
+            let is_off_by_silence = off_us > LONG_STEP_US
+                && [from, to]
+                    .iter()
+                    .any(|&tap| samples[tap].longest_silence_us.abs_diff(off_us) < off_us / 10);
+            pairs.entry((from.min(to), from.max(to))).or_default().push(Witness {
+                times_us,
+                agrees: !is_impossible,
+                is_off_by_silence,
+            });
         }
     });
     pairs
@@ -62,7 +71,9 @@ fn spans_us(mut witnesses: Vec<Witness>) -> Vec<Range<u64>> {
     for run in witnesses.chunk_by(|a, b| a.agrees == b.agrees) {
         let start = end;
         end += run.len();
-        if !run[0].agrees && run.len() >= MIN_RUN {
+        let is_before_step =
+            start == 0 && end < witnesses.len() && run.iter().all(|witness| witness.is_off_by_silence);
+        if !run[0].agrees && (run.len() >= MIN_RUN || is_before_step) {
             let around = &witnesses[start.saturating_sub(1)..witnesses.len().min(end + 1)];
             let times_us = || around.iter().flat_map(|witness| witness.times_us);
             let from_us = times_us().min().filter(|_| start > 0).unwrap_or(0);

@@ -17,7 +17,7 @@ use rayon::prelude::*;
 
 use self::network::{Network, Offset};
 use self::pair::{Comparison, Delays};
-pub use self::steps::StepFinder;
+pub use self::steps::{StepFinder, Steps};
 use crate::coverage::margin_us;
 use crate::early::{self, Attempt, Early, EarlyReader};
 use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
@@ -129,12 +129,8 @@ fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<
 }
 
 fn undo_steps(sample: &mut Sample, tap: &CapturedTap) {
-    let steps = steps::foresee(tap);
-    for Sighting { time_us, .. } in &mut sample.sightings {
-        if let Some((_, offset_us)) = steps.iter().rfind(|(from_us, _)| from_us <= time_us) {
-            *time_us = time_us.saturating_add_signed(tap.clock_offset_us - offset_us);
-        }
-    }
+    let steps = Steps::of(tap);
+    sample.sightings.iter_mut().for_each(|sighting| sighting.time_us = steps.undo(sighting.time_us));
 }
 
 fn compare_until_tied(

@@ -58,8 +58,39 @@ impl Captures {
     }
 }
 
-/// The steps that reading `tap` will correct: from which timestamp on, and how far its clock is ahead then.
-pub fn foresee(tap: &CapturedTap) -> Vec<(u64, i64)> {
+/// The steps that reading a tap will correct.
+pub struct Steps {
+    first_offset_us: i64,
+    /// From which timestamp on, and how far its clock is ahead then.
+    steps: Vec<(u64, i64)>,
+}
+
+impl Steps {
+    /// Reads the tap's files, if its clock may step.
+    pub fn of(tap: &CapturedTap) -> Steps {
+        Steps { first_offset_us: tap.clock_offset_us, steps: foresee(tap) }
+    }
+
+    /// Takes them out of a timestamp. One within a step's silence is no later than the frame after it.
+    pub fn undo(&self, stamp_us: u64) -> u64 {
+        let undo =
+            |stamp_us: u64, offset_us| stamp_us.saturating_add_signed(self.first_offset_us - offset_us);
+        let (before, after) = self.steps.split_at(self.steps.partition_point(|step| step.0 <= stamp_us));
+        let undone_us = before.last().map_or(stamp_us, |&(_, offset_us)| undo(stamp_us, offset_us));
+        after.first().map_or(undone_us, |&(from_us, offset_us)| undone_us.min(undo(from_us, offset_us)))
+    }
+
+    /// Likewise, for a time that has only the tap's first correction. An open end stays open.
+    pub fn undo_corrected(&self, time_us: u64) -> u64 {
+        if [0, u64::MAX].contains(&time_us) {
+            return time_us;
+        }
+        self.undo(time_us.saturating_add_signed(self.first_offset_us))
+            .saturating_add_signed(-self.first_offset_us)
+    }
+}
+
+fn foresee(tap: &CapturedTap) -> Vec<(u64, i64)> {
     let Some(finder) = &tap.step_finder else { return Vec::new() };
     let (own, peers) = (finder.own.clone(), finder.peers.clone());
     let finder = StepFinder { own, peers, senders: Senders::default(), is_quiet: true, ..*finder };
