@@ -19,3 +19,8 @@ stop it.
 `a_voter_is_reached_at_its_new_address` did not, and now does. Each Raft request carries an address more.
 
 **Tests.** `a_voter_that_was_replaced_at_another_address_makes_no_majority`.
+
+**The first version could stop a cluster for good.** A tester of the fixes gave `add-node` a mistyped address, or another name for the same one. The
+running voter refused the very entry that needed its vote. Now a process that has itself taken the entry goes on answering, and a caller does without
+one only once the new address is committed and there are over two voters (`another_name_for_a_needed_voters_address_stops_nothing`). So an old process
+that runs and is reached while `add-node` is given is not shut out either.

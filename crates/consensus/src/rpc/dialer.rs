@@ -86,15 +86,18 @@ impl Dialer {
         callee: &str,
         request: &Request,
     ) -> io::Result<(Answer, (Reader, Writer))> {
-        let (cluster, address) = (self.store.image().cluster(), self.own_address.clone());
-        writer.send(&[encode(&Envelope { cluster, address, callee: callee.into(), request })?]).await?;
-        let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
-        let answer = decode(&frame)?;
-        if matches!(answer, Ok(Response::Elsewhere)) {
-            // Or it might win every race against the process that is meant.
-            self.others().remove(peer);
-            return Err(io::Error::other(format!("a node {peer} answered that is not the one at {callee}")));
+        for callee in [Some(callee.to_owned()), None] {
+            let (cluster, address) = (self.store.image().cluster(), self.own_address.clone());
+            writer.send(&[encode(&Envelope { cluster, address, callee, request })?]).await?;
+            let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
+            match decode(&frame)? {
+                Ok(Response::Elsewhere) if super::seat::shuns_others(&self.store) => break,
+                Ok(Response::Elsewhere) => {}
+                answer => return Ok((answer, (reader, writer))),
+            }
         }
-        Ok((answer, (reader, writer)))
+        // Or it might win every race against the process that is meant.
+        self.others().remove(peer);
+        Err(io::Error::other(format!("a node {peer} answered that is not the one at {callee}")))
     }
 }

@@ -26,8 +26,8 @@ pub struct Envelope<R> {
     cluster: Option<ClusterId>,
     /// Where the caller can be reached, by its own configuration.
     address: Option<Address>,
-    /// Where the caller's group has the node that is called.
-    callee: Address,
+    /// Where the caller's group has the node that is called, unless any process of that name will do.
+    callee: Option<Address>,
     request: R,
 }
 

@@ -37,8 +37,8 @@ async fn answer<M: Machine>(local: &Local<M>, caller: &str, envelope: Envelope<R
         }
         raft => raft.ok_or("is still starting"),
     };
-    let own = local.dialer.own_address.as_ref().unwrap_or(&callee);
-    let is_meant = local.seat.answers(&local.store, &local.name, own, &callee);
+    let mut addresses = local.dialer.own_address.iter().zip(&callee);
+    let is_meant = addresses.all(|(own, callee)| local.seat.answers(&local.store, &local.name, own, callee));
     Ok(match request {
         Request::Report => Response::Report(Box::new(boot::report(local))),
         _ if !is_meant && raft.is_ok() => Response::Elsewhere,

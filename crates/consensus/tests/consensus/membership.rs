@@ -112,6 +112,24 @@ fn a_voter_that_was_replaced_at_another_address_makes_no_majority() {
 }
 
 #[test]
+fn another_name_for_a_needed_voters_address_stops_nothing() {
+    for voters in [2, 3] {
+        let mut cluster = Cluster::running(voters, 0);
+        cluster.kill(2..voters);
+        for node in 0..2 {
+            cluster.peers[node].address = cluster.peers[node].address.replace("127.0.0.1", "localhost");
+        }
+        set_peers(&cluster, 0, &Vec::from_iter(0..voters), &[]);
+        // The group changes within a few of these, and a voter that shunned its new name would stop the next.
+        for _ in 0..10 {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+            cluster.add(0);
+        }
+        cluster.converge(0..2);
+    }
+}
+
+#[test]
 fn one_of_two_voters_moves_while_the_other_holds_more_of_the_log() {
     let mut cluster = Cluster::running(2, 0);
     let old = fs::read(cluster.log_file(1)).unwrap();
