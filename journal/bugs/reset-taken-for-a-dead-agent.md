@@ -32,3 +32,7 @@ That is likelier with few nodes, and with an agent that is starved or has much m
 
 **Tests.** `only_the_orderly_close_of_a_direct_link_is_put_down_to_the_agents_host`, `a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag` and
 `links_that_were_reset_mean_a_dead_agent_only_if_it_closed_another`.
+
+**A tester of the fixes** found the other half. An agent that heard nothing for 5 s closed its link itself, in order, and passed for dead: 18,487
+packets were refused in 15 s of a narrow way back. An agent now resets a link that it gives up, at the cost of a second descriptor for each
+(`a_link_that_is_given_up_ends_in_a_reset`).

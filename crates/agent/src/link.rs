@@ -72,7 +72,7 @@ impl Session for NodeSession {
             state.buffer.handle_connected(node);
             state.buffer.nodes()[node].name.clone()
         };
-        let port = link.local_port();
+        let (port, resetter) = (link.local_port(), link.resetter());
         let ((reader, writer), heard) = (link.split(), Notify::new());
         let handle_heard = || {
             heard.notify_one();
@@ -84,6 +84,10 @@ impl Session for NodeSession {
             Err(error) = receive(shared, node, reader, transit_us, handle_heard) => error,
             Err(error) = transmit(shared, node, writer, port, &heard) => error,
         };
+        // A node that still hears this agent would take a close for its death.
+        if let Err(error) = resetter.and_then(|reset| reset()) {
+            tracing::debug!(tap = shared.name, "cannot reset the link to node {name}: {error}");
+        }
         let mut state = shared.state.lock();
         state.buffer.handle_disconnected(node);
         let is_expected = state.buffer.is_leaving() || state.buffer.rejection().is_some();

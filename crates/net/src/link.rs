@@ -21,6 +21,13 @@ impl Link {
         Ok(self.0.get_ref().0.peer_addr()?.port())
     }
 
+    /// Until the returned function is called or dropped, the socket stays open. Calling it makes the link end with a
+    /// reset, and not with the close that a dying process leaves.
+    pub fn resetter(&self) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
+        let socket = socket2::SockRef::from(self.0.get_ref().0).try_clone()?;
+        Ok(move || socket.set_linger(Some(std::time::Duration::ZERO)))
+    }
+
     pub fn split(self) -> (Reader, Writer) {
         let (read, write) = tokio::io::split(self.0);
         (

@@ -194,3 +194,19 @@ async fn a_frame_cut_short_is_an_error() {
     drop(writer);
     assert_eq!(reader.recv(usize::MAX).await.unwrap_err().kind(), ErrorKind::UnexpectedEof);
 }
+
+#[tokio::test]
+async fn a_link_that_is_given_up_ends_in_a_reset() {
+    let cluster = Cluster::new();
+    for (is_given_up, expected) in [(true, Err(ErrorKind::ConnectionReset)), (false, Ok(None))] {
+        let (near, far) = cluster.link().await;
+        let reset = near.resetter().unwrap();
+        drop(near);
+        if is_given_up {
+            reset().unwrap()
+        } else {
+            drop(reset)
+        }
+        assert_eq!(far.split().0.recv(1).await.map_err(|error| error.kind()), expected);
+    }
+}
