@@ -4,6 +4,7 @@ mod backlog;
 mod shard_queue;
 #[cfg(test)]
 mod tests;
+mod transit;
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
@@ -11,6 +12,7 @@ use std::collections::VecDeque;
 use backlog::Backlog;
 use crosstap_slice::{Batch, Grid, Slice};
 use shard_queue::{ShardQueue, cost_bytes};
+use transit::Transit;
 
 use crate::credit::{Outstanding, Turn};
 use crate::ids::ShardId;
@@ -128,7 +130,7 @@ struct NodeSession {
     next_heartbeat: SteadyTime,
     /// A heartbeat follows the batch's slices, since one ahead of them would show the watermark of the last batch.
     has_new_batch: bool,
-    sent_messages: u64,
+    transit: Transit,
     /// It has been told when the batches up to here were sealed.
     told_us: u64,
     /// Where the node believes that the feed ends.
@@ -400,6 +402,7 @@ impl TapBuffer {
         let Some(session) = &mut self.sessions[node] else { return };
         session.waiting.forget_before((credit.analysed_us, window.shard));
         session.credit = Some((credit, window));
+        session.transit.handle_credit(credit.received_messages);
         if self.is_provisional {
             self.backlogs[node].excuse();
         } else if !session.shards.is_empty() {
@@ -439,12 +442,13 @@ impl TapBuffer {
             let is_owed = session.welcomed && !std::mem::replace(&mut session.has_left, true);
             return is_owed.then(|| self.heartbeat(node, now)).flatten().map(ToNode::Heartbeat);
         }
+        session.transit.review(now);
         let (has_new_batch, welcomed) = (session.has_new_batch, session.welcomed);
         let is_due = now >= session.next_heartbeat + if has_new_batch { TRANSMIT_POLL_US } else { 0 };
         if !is_due
             && welcomed
             && !self.is_provisional
-            && let Some(data) = self.next_data(node)
+            && let Some(data) = self.next_data(node, now)
         {
             return Some(ToNode::Data(data));
         }
@@ -494,7 +498,7 @@ impl TapBuffer {
     }
 
     /// Sends the oldest step that any of the node's shards lacks, so resends go first.
-    fn next_data(&mut self, node: usize) -> Option<Data> {
+    fn next_data(&mut self, node: usize, now: SteadyTime) -> Option<Data> {
         let session = self.sessions[node].as_mut()?;
         let (credit, window) = session.credit?;
         let step_start_us = session.sent_us(&self.queues, self.captured_us);
@@ -509,8 +513,12 @@ impl TapBuffer {
         };
         if !has_credit(first, 0) {
             // On a narrow link it is messages on their way that use up the credit, while the node waits for them.
-            let on_their_way = session.sent_messages.saturating_sub(credit.received_messages);
-            if 4 * on_their_way <= session.waiting.messages() as u64 {
+            let has_arrived = 4 * session.transit.messages() <= session.waiting.messages();
+            // But a step that comes in parts is always on its way to a distant node, however wide the link. The step
+            // before counts too, since a narrow link begins each with a short queue.
+            let is_paced = step_start_us == credit.analysed_us
+                && session.transit.is_prompt_since(step_start_us.saturating_sub(self.hello.step_us));
+            if has_arrived || is_paced {
                 self.backlogs[node].excuse();
             }
             return None;
@@ -520,7 +528,7 @@ impl TapBuffer {
             self.backlogs[node].excuse();
             return None;
         }
-        session.sent_messages += 1;
+        session.transit.handle_sent(step_start_us, now);
         let (mut parts, mut bytes, mut cost_bytes) = (Vec::new(), 0, 0);
         for &shard in &session.shards {
             let queue = &mut self.queues[shard.index()];

@@ -435,6 +435,68 @@ fn shards_that_a_node_takes_over_are_not_held_up_by_later_ones_that_fill_its_win
     assert_eq!(sent_in_window(buffer, 0, 4), [0, 1, 2, 3]);
 }
 
+/// After 60 s of steps of 64 slices a second, how far the watermark trails and how far the analysis does, in seconds.
+/// The node's window is of `window` slices. The link takes `slice_ms` for each, and `one_way_ms` more.
+fn lags_in_parts_s(window: u64, slice_ms: u64, one_way_ms: u64) -> (u64, u64) {
+    const SHARDS: u16 = 64;
+    let buffer = &mut tap_with_a_step(SHARDS);
+    assign(buffer, 0..SHARDS);
+    let bytes = Bytes::from(vec![0; 64 << 10]);
+    let (mut to_node, mut to_tap) = (VecDeque::new(), VecDeque::new());
+    let (mut analysed, mut received_messages, mut free_ms, mut watermark_us) = (0, 0, 0, 0);
+    for ms in (1000..=60_000).step_by(10) {
+        let now = SteadyTime::from_micros(ms * 1000);
+        if ms % 1000 == 0 && ms > 1000 {
+            let slices = (0..SHARDS).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
+            buffer.push(Batch { from_us: ms * 1000 - SECOND, to_us: ms * 1000, lossy: false, slices }, now);
+        }
+        let before = received_messages;
+        while let Some((_, slices)) = to_node.pop_front_if(|(due_ms, _)| *due_ms <= ms) {
+            (analysed, received_messages) = (analysed + slices, received_messages + 1);
+        }
+        if ms % 250 == 0 || received_messages > before {
+            let (step, shard) = (analysed / u64::from(SHARDS), analysed % u64::from(SHARDS));
+            let credit = Credit { analysed_us: step * SECOND, share_bytes: window << 14, received_messages };
+            let window = Window { shard: ShardId(shard as u16), bytes: window << 16 };
+            to_tap.push_back((ms + one_way_ms, ToTap::Awaits(credit, window)));
+        }
+        while let Some((_, message)) = to_tap.pop_front_if(|(due_ms, _)| *due_ms <= ms) {
+            buffer.handle_message(0, message);
+        }
+        while let Some(message) = buffer.poll_transmit(0, now) {
+            match message {
+                ToNode::Data(data) => {
+                    free_ms = free_ms.max(ms) + data.parts.len() as u64 * slice_ms;
+                    to_node.push_back((free_ms + one_way_ms, data.parts.len() as u64));
+                }
+                ToNode::Heartbeat(beat) => watermark_us = beat.watermark_us,
+                ToNode::Hello(_) | ToNode::Origin { .. } => {}
+            }
+        }
+    }
+    (60 - watermark_us / SECOND, 60 - analysed / u64::from(SHARDS))
+}
+
+#[test]
+fn a_distant_node_with_a_small_window_does_not_show_as_lag() {
+    let lags_s = [lags_in_parts_s(8, 0, 150), lags_in_parts_s(4, 1, 100), lags_in_parts_s(1, 0, 20)];
+    assert!(lags_s.iter().all(|&(tap_s, node_s)| tap_s <= 2 && node_s > 20), "{lags_s:?}");
+}
+
+#[test]
+fn a_narrow_link_shows_as_lag_though_its_steps_come_in_parts() {
+    let lags_s = [lags_in_parts_s(32, 32, 0), lags_in_parts_s(48, 20, 0), lags_in_parts_s(16, 50, 150)];
+    assert!(lags_s.iter().all(|&(tap_s, node_s)| tap_s + 3 >= node_s && node_s > 10), "{lags_s:?}");
+}
+
+#[test]
+#[should_panic(expected = "the narrow link is excused")]
+fn a_narrow_link_shows_as_lag_though_it_carries_a_window_promptly() {
+    let (tap_s, node_s) = lags_in_parts_s(8, 32, 0);
+    assert!(node_s > 20);
+    assert!(tap_s > 20, "the narrow link is excused");
+}
+
 /// A node could otherwise commit records before it knows that their tap was stalled.
 #[test]
 fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_batches() {
