@@ -29,6 +29,9 @@ The default `max-lag` ends the wait before the default deadline. An operator who
 **Cost.** If a site is cut off between a batch and its commit, and is waited for longer than that, the records that end in that batch in its shards are late.
 They come when the wait ends, and `status` counts them, [with those that end early in the cut](late-count-after-a-stall.md). 0209a84 was late there too, with all records of the last 20 s.
 
+The first example pays it too, as an independent tester of the fixes found. The killed node had not committed the tap's last batch, and the new owner needs it from the stalled tap.
+With a `max-lag` of 60 s and a stall of 45 s, 84 and 96 records came after 47 s in two runs. None was refused or wrong. Without the kill none was late.
+
 **Tests,** in `tools/sim/src/waiting.rs`: `a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag`, `a_long_site_cut_costs_no_packet_within_a_long_max_lag`
-and `a_long_site_cut_keeps_the_deadline_with_the_default_max_lag`. The cost is shown by two that are expected to fail: `a_long_site_cut_keeps_the_deadline_with_a_long_max_lag` and
-`a_site_cut_keeps_the_deadline_of_a_short_idle_timeout`. The simulator's `Late` let the second case through already, and now the first too, for 5 s after the wait.
+and `a_long_site_cut_keeps_the_deadline_with_the_default_max_lag`. The cost is shown by three that are expected to fail: `a_long_site_cut_keeps_the_deadline_with_a_long_max_lag`,
+`a_site_cut_keeps_the_deadline_of_a_short_idle_timeout` and `a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_a_long_max_lag`. The simulator's `Late` let the second case through already, and now the first too, for 5 s after the wait.

@@ -31,7 +31,7 @@ That is likelier with few nodes, and with an agent that is starved or has much m
 (`tap-then-leader-die-sooner`, 1 of 3 runs). No record was late, the worst took 28.3 s, and 35,811 were also marked `tap_behind`. We did not trace that run; presumably no surviving node had seen a close.
 
 **Tests.** `only_the_orderly_close_of_a_direct_link_is_put_down_to_the_agents_host`, `a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag` and
-`links_that_were_reset_mean_a_dead_agent_only_if_it_closed_another`.
+`links_that_were_reset_mean_a_dead_agent_only_if_it_closed_another`. The longer wait is shown by `an_agent_that_is_killed_behind_a_proxy_is_gone_as_soon_as_any_other`, which is expected to fail.
 
 **A tester of the fixes** found the other half. An agent that heard nothing for 5 s closed its link itself, in order, and passed for dead: 18,487
 packets were refused in 15 s of a narrow way back. An agent now resets a link that it gives up, at the cost of a second descriptor for each

@@ -134,12 +134,30 @@ fn a_long_site_cut_keeps_the_deadline_with_the_default_max_lag() {
     assert_eq!(play_faults(DEFAULT_MAX_LAG_US, vec![cut_after_a_batch(45)]).late_records, 0);
 }
 
-#[test]
-fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag() {
+/// The node has the tap's last batch, and has not committed it.
+fn play_a_kill_as_a_tap_stalls(max_lag_us: u64) -> Outcome {
     let faults = [(Kind::TapStall, None, 0, 45), (Kind::Kill, None, 0, 60)];
     let faults = faults.iter().map(|each| Fault { at_us: 32_050 * MILLISECOND, ..fault(each) });
-    let Outcome { refused, .. } = play_faults(60 * SECOND, faults.collect());
+    play_faults(max_lag_us, faults.collect())
+}
+
+#[test]
+fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag() {
+    let Outcome { refused, .. } = play_a_kill_as_a_tap_stalls(60 * SECOND);
     assert!(refused.is_empty(), "packets were refused within max-lag");
+}
+
+/// The price of the test above.
+#[test]
+#[should_panic(expected = "records waited for the tap's last batch")]
+fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_a_long_max_lag() {
+    let Outcome { late_records, .. } = play_a_kill_as_a_tap_stalls(60 * SECOND);
+    assert_eq!(late_records, 0, "records waited for the tap's last batch");
+}
+
+#[test]
+fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_the_default_max_lag() {
+    assert_eq!(play_a_kill_as_a_tap_stalls(DEFAULT_MAX_LAG_US).late_records, 0);
 }
 
 /// The same price: within `max-lag` no packet is refused.

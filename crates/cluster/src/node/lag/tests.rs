@@ -137,6 +137,16 @@ fn a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag() {
     assert_eq!(node.give_up_us(1, None), node.present_us());
 }
 
+/// The price of the test above: it is the proxy that ends the link, so the node is told the same in both.
+/// See journal/bugs/reset-taken-for-a-dead-agent.md.
+#[test]
+#[should_panic(expected = "the dead agent is waited for")]
+fn an_agent_that_is_killed_behind_a_proxy_is_gone_as_soon_as_any_other() {
+    let mut node = Listener::new();
+    node.lags.handle_closed(node.now, 2, false);
+    assert_eq!(node.give_up_us(4, None), node.present_us(), "the dead agent is waited for");
+}
+
 /// Hears each tap for so long, unless it is silent, and that many seconds late. Gives the taps to go on without.
 fn overdue_taps(node: &mut Listener, seconds: u64, late: [Option<u64>; 3]) -> Vec<TapId> {
     let mut reports = Vec::new();
