@@ -8,6 +8,7 @@ the one whose links also break every 6 s still fell 37 s behind.
 **Fix.** Each credit says how many messages the node has read. Waiting for credit is the cluster's doing only if it has three quarters of those that count against it. The account is kept
 for each node across links, in `tap_buffer/backlog.rs`, and moves second by second: nothing wipes it. Resending after a broken link earns nothing, and the time without a link is charged if the tap was
 behind already. A new assignment of a shard is the cluster's doing, as before.
+Steps that come in parts needed [a further rule](window-taken-for-a-narrow-link.md).
 
 **Failed attempt.** At first excused time left the account as it was. A stalled cluster then charged a healthy tap for each resend after a broken link, 9 s in a minute. Excused time now pays the account down.
 

@@ -38,7 +38,8 @@ Two designs were rejected unbuilt. Equal windows would make one busy tap among m
 Counting all that waits against the window would, after a takeover, let the new shards through one by one, behind slices that cannot be analysed before them.
 
 ## Cost
-A step that is larger than the windows takes a further round trip for each quarter of the budget. That was not measured on separate machines.
+A step that is larger than the windows takes up to two round trips for each further window, so a small node with distant taps can fall behind where it used to pass its budget.
+At first [that was blamed on the taps](window-taken-for-a-narrow-link.md). It was not measured on separate machines.
 After a takeover the slices of the node's earlier shards can wait beside a full window. One shard's slices of one step are always taken in whole, so a batch
 that is nearly all one connection's can still pass a budget that is too small for it. The guide's smallest row needs 288MiB, not 256.
 
