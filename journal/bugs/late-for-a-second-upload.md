@@ -18,3 +18,6 @@ On S3 the first question goes beside the upload, so that it delays no record.
 after a lost answer still counts by its later time. S3 was not tried.
 
 **Tests.** `a_file_that_was_in_the_sink_when_all_nodes_failed_is_not_late_for_being_uploaded_again` in the simulator, and `a_file_that_is_written_again_tells_how_long_it_has_been_there`.
+
+**CI then failed** on that test, by exactly 1 s in the worst delay. A node's own upload had arrived, and only its answer was lost. A retry is now
+dated in the same way.

@@ -24,3 +24,8 @@ stop it.
 running voter refused the very entry that needed its vote. Now a process that has itself taken the entry goes on answering, and a caller does without
 one only once the new address is committed and there are over two voters (`another_name_for_a_needed_voters_address_stops_nothing`). So an old process
 that runs and is reached while `add-node` is given is not shut out either.
+
+**Open.** The same tester gave `add-node` while the old process still led, against the manual's order, and later let its host start again. Its log had
+the new address, so it passed for a node that has moved back, and a cut cost 560,000 of 1.04 M acknowledged packets. The two look alike from inside.
+Refusing `add-node` while the old address answers would forbid giving a node another name for the same address.
+`nor_does_a_replaced_voter_that_knew_of_the_new_address` is expected to fail.

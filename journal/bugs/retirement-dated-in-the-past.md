@@ -20,3 +20,6 @@ No live tap can be retired during a long stall. A retirement still holds from up
 
 ## Test
 `waiting::a_tap_is_not_retired_as_of_a_time_long_past` in the simulator.
+
+**A tester of the fixes** paused all agents for 100 s, so that no watermark showed the lag, and the retirement was dated 102 s back. The lag is now
+also measured against the present, which runs on without them.

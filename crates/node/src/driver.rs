@@ -133,10 +133,10 @@ impl Driver {
                 }
                 Output::Store { request, node, objects } => self.store(request, node, objects),
                 Output::Fetch { request, node, key, len } => self.fetch(request, node, key, len),
-                Output::Publish { request, path, bytes, allowance_us, is_inherited } => {
+                Output::Publish { request, path, bytes, allowance_us, may_be_there } => {
                     let (sink, allowance) = (self.sink.clone(), Duration::from_micros(allowance_us));
                     self.answer(async move {
-                        let held = sink.publish(&path, bytes, allowance, is_inherited).await;
+                        let held = sink.publish(&path, bytes, allowance, may_be_there).await;
                         let held_us = held.map_or(0, |held| held.as_micros() as u64);
                         Input::Published { request, durable: held.is_some(), held_us }
                     });

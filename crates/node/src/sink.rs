@@ -78,19 +78,19 @@ impl NodeSink {
         self.0.health.lock().unwrap().is_shared
     }
 
-    /// `None` unless the sink has the file durably. For one that `is_inherited`, it says how long the sink had it before.
+    /// `None` unless the sink has the file durably. For one that `may_be_there`, it says how long the sink had it before.
     pub async fn publish(
         &self,
         path: &str,
         bytes: Bytes,
         allowance: Duration,
-        is_inherited: bool,
+        may_be_there: bool,
     ) -> Option<Duration> {
         if !self.is_shared() {
             return None;
         }
         let (began, len) = (Instant::now(), bytes.len());
-        let outcome = if is_inherited {
+        let outcome = if may_be_there {
             self.files().try_put_again(path, bytes, allowance).await
         } else {
             self.files().try_put(path, bytes, allowance).await.map(|()| Duration::ZERO)

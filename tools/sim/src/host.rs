@@ -253,8 +253,8 @@ impl World<'_> {
                 let call = call(request, to);
                 self.schedule(self.network.delay_us(me, Party::Node(call.to.node)), Event::Read(call, key));
             }
-            Output::Publish { request, path, bytes, allowance_us, is_inherited } => {
-                self.start_upload(Upload { from, request, path, bytes, is_inherited }, allowance_us)
+            Output::Publish { request, path, bytes, allowance_us, may_be_there } => {
+                self.start_upload(Upload { from, request, path, bytes, may_be_there }, allowance_us)
             }
             Output::Scrub { objects } => {
                 let disk = &self.hosts[node].disk;

@@ -18,7 +18,7 @@ pub struct Upload {
     pub request: RequestId,
     pub path: String,
     pub bytes: Bytes,
-    pub is_inherited: bool,
+    pub may_be_there: bool,
 }
 
 #[derive(Default)]
@@ -76,7 +76,7 @@ impl World<'_> {
     }
 
     pub fn finish_upload(&mut self, upload: Upload) -> Result<(), Violation> {
-        let Upload { from, request, path, bytes, is_inherited } = upload;
+        let Upload { from, request, path, bytes, may_be_there } = upload;
         let arrives = self.reaches_sink(from.node);
         if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes {
             return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
@@ -84,7 +84,7 @@ impl World<'_> {
         // An upload can succeed without its sender learning of it.
         let durable = arrives && self.rng.random_bool(0.98);
         let held_us =
-            self.sink.get(&path).filter(|_| is_inherited).map_or(0, |&(_, at_us)| self.now_us - at_us);
+            self.sink.get(&path).filter(|_| may_be_there).map_or(0, |&(_, at_us)| self.now_us - at_us);
         self.post(from, 0, Input::Published { request, durable, held_us });
         Ok(())
     }

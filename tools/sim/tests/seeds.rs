@@ -91,3 +91,17 @@ fn a_seed_replays_exactly() {
     let scenario = Scenario::from_seed(7);
     assert_eq!(run(&scenario, false).unwrap(), run(&scenario, false).unwrap());
 }
+
+/// All taps are cut off and given up on. See journal/bugs/two-seeds-that-fail.md.
+#[test]
+#[should_panic(expected = "LateSummary")]
+fn packets_from_before_a_cut_of_all_taps_are_in_the_reports_on_time() {
+    check([2_651_789].into_iter());
+}
+
+/// A lone node's clock steps by two minutes, and it is then cut off and restarted.
+#[test]
+#[should_panic(expected = "UncountedLateness")]
+fn the_worst_delay_is_right_after_a_lone_nodes_clock_has_stepped() {
+    check([3_650_108].into_iter());
+}

@@ -128,8 +128,8 @@ pub enum Output {
         bytes: Bytes,
         /// It may take this long, even if the sink's own time limit is shorter.
         allowance_us: u64,
-        /// Whether another process may have uploaded it, and failed before it could say so.
-        is_inherited: bool,
+        /// Whether an earlier upload may have arrived, by this process or by one that failed before it could say so.
+        may_be_there: bool,
     },
     /// Write this file where the operator can find it. It is evidence only, so it may be lost.
     Keep {

@@ -44,7 +44,10 @@ impl Node {
             return None;
         }
         let live = cluster.taps.iter().enumerate().filter(|(_, tap)| tap.is_live());
-        let sent_us = live.filter_map(|(id, _)| self.lags.of(id).watermark_us()).max()?;
+        let sent_us = live.filter_map(|(id, _)| self.lags.of(id).watermark_us()).max();
+        // If no tap is heard, they may all be capturing on. The clock keeps this out of the way of `reset-time`.
+        let present_us = self.lags.present_us(self.cx.now).min(self.clocks.time_us(self.cx.now));
+        let sent_us = sent_us.max(present_us)?;
         let behind_us = sent_us.saturating_sub(position_us);
         (behind_us > MAX_BACKDATING_US).then(|| {
             format!(

@@ -27,6 +27,8 @@ pub(super) struct Outbox {
 struct File {
     /// Whether this node is its first running holder.
     is_own: bool,
+    /// An upload has failed, though perhaps only its answer was lost.
+    has_failed: bool,
     state: State,
 }
 
@@ -66,9 +68,10 @@ impl Outbox {
         let files = held.map(|object| {
             while known.next_if(|(id, _)| *id < object.id).is_some() {}
             let old = known.next_if(|(id, _)| *id == object.id);
-            let state = old.map_or(State::Waiting { since: cx.now }, |(_, file)| file.state);
+            let new = (State::Waiting { since: cx.now }, false);
+            let (state, has_failed) = old.map_or(new, |(_, file)| (file.state, file.has_failed));
             let first = object.holders.iter().find(|&&node| cx.cluster.member(node).up);
-            (object.id, File { is_own: first == Some(&cx.me), state })
+            (object.id, File { is_own: first == Some(&cx.me), has_failed, state })
         });
         self.files = files.collect();
     }
@@ -128,23 +131,25 @@ impl Outbox {
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, object: Object) {
-        if let Some(File { state: state @ State::Fetching, .. }) = self.files.get_mut(&object.id) {
+        if let Some(File { state: state @ State::Fetching, has_failed, .. }) = self.files.get_mut(&object.id)
+        {
             let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
             let allowance_us = self.uploads.allowance_us(cx.now, bytes.len() as u64);
             let CommitId { node, epoch, .. } = object.id.commit;
-            let is_inherited = (node, epoch) != (cx.me, cx.cluster.member(cx.me).epoch);
+            let may_be_there = *has_failed || (node, epoch) != (cx.me, cx.cluster.member(cx.me).epoch);
             let request =
-                cx.request(|request| Output::Publish { request, path, bytes, allowance_us, is_inherited });
+                cx.request(|request| Output::Publish { request, path, bytes, allowance_us, may_be_there });
             *state = State::Uploading { request, began_at: cx.now };
         }
     }
 
     pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held_us: u64) {
-        for (&id, File { state, .. }) in &mut self.files {
+        for (&id, File { state, has_failed, .. }) in &mut self.files {
             if let State::Uploading { request, began_at } = *state
                 && request == answered
             {
                 self.uploads.handle_end(cx.now, began_at, outbox_file(cx, id).object.len, durable);
+                *has_failed |= !durable;
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {
                     State::Published { at: cx.now, held_us, due: SteadyTime::ZERO }
