@@ -329,3 +329,13 @@ fn a_tap_is_not_retired_as_of_a_time_long_past() {
     assert!(refusal(600 * SECOND).is_some_and(|reason| reason.contains("would pass for whole")));
     assert_eq!(refusal(DEFAULT_MAX_LAG_US), None);
 }
+
+#[test]
+fn nor_is_a_tap_retired_so_while_no_tap_is_heard() {
+    let scenario = scenario(600 * SECOND, vec![fault(&(Kind::CutTapsOff, None, 15, 90))]);
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.run_until(90 * SECOND).unwrap();
+    let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
+    assert!(leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO).is_some());
+}
