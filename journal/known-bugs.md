@@ -4,32 +4,39 @@ The [README](../README.md#known-issues) lists those that are open and have a tes
 
 ## Open, with no test
 
-Nobody has found a way to know better in these, or they are small. Each entry that is linked has the reasons.
+These need long runs or chance, or are small, or nobody has found a way to know better. Each entry that is linked has the reasons.
 
 | | |
 |---|---|
+| A replaced voter's old process still counts for a voter that has not heard of the new address, or if it starts on an empty disk | [two leaders](bugs/replaced-voter-still-votes.md) |
+| A proxy that keeps source ports and closes all links is taken for the agent's death, so packets go to the spool | [resets](bugs/reset-taken-for-a-dead-agent.md) |
+| Nodes' marks can expire while the whole cluster is off, and a second cluster can then be founded on its sink | [marks](bugs/second-cluster-after-marks-expire.md) |
+| A leader on a nearly blocked uplink went only after 10 s in one run, and 87 records were up to 2 s late | [leader](bugs/leader-on-a-narrow-link.md) |
+| In soaks of 30 minutes with faults, an agent of 12 taps grows by 25 to 30 MiB, probably in its allocator | [soaks](bugs/growth-in-soaks.md) |
+| A node with too little memory for a batch falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
+| If all running taps are behind the committed time, the cluster waits until they reach it | [old replays](bugs/old-replay-outnumbers-live-taps.md) |
+| `status` can count too many as late after a node's restart if the tap's agent is dead, or beside a clock that is over 0.3 s off | [sealing](bugs/late-count-after-a-stall.md), [restarts](bugs/late-count-in-a-restart-loop.md) |
+| The host's own frames still end a dark mirror's gap if the mirror is tunnelled to the host's address | [own frames](bugs/hosts-own-frames.md) |
+| After a marked step back of a capture's clock, up to 3 whole records differed in `ending`. Not traced | [clock steps](bugs/clock-steps-that-hide.md) |
+| If all of a capture's traffic moves to another tap, it can get a needless gap | [ends](bugs/ends-among-short-connections.md) |
+| What follows a partial connection's reset is whole if that connection is also evicted | [resets after a gap](bugs/after-a-partial-reset.md) |
+| One health sample from before `reset-time` can read as a gain | [two runs](bugs/samples-of-two-runs.md) |
+| After a tap changes site, `--site` by tap gives the new site the tap's earlier traffic too. `verify --extract` takes a folder inside the sink. A node without a vote passes `/health` while shards are stopped. Each was seen once | [testers](testers.md) |
 | Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
 | A data directory of an earlier release that holds no connections, with a sink on S3, shows no owner | [copies](second-look-copies.md) |
-| Captures that stop under 0.1 s apart count as stopping together | [captures](bugs/captures-that-stop-apart.md) |
-| A mirror that drops a run of copies is not found again for a sender with neither IP IDs nor timestamps | [tracker](second-look-tracker.md) |
 | A flood that forges two consistent packets for each connection counts as established ones | [S2](bugs/s2-flood-of-strays.md) |
-| An agent does not notice that another host reads its spool over NFS. Two taps with the same wrong clock can outvote a new lone node for 2 s | [agent](second-look-agent.md) |
-| In two soaks of 30 minutes, an agent that also generated its 12 taps' traffic grew by 20 MiB, and one node's descriptors crept up. Not traced | [promises](promise-check.md#the-soak) |
-| Once, after a tap's stall and the leader's restart, 243 records had `tap_behind` without need. Once, 375 were 41 s late, probably only by the harness's reckoning. Not traced | [promises](promise-check.md) |
-| A handshake that completes on a retry after the idle timeout reads `inferred`, and that retry counts in `retransmissions` | |
-| The simulator's checker raises a false alarm if the input ends twice, as in seed 1860614 | [long runs](bugs/long-property-runs.md) |
-| Under heavy eviction, one node of six peaked 2.5% over its budget | [load](load-on-one-machine.md) |
-| With every disk slow, one run in three fenced a node | [control](second-look-control.md) |
-| The gate against 0209a84's accuracy fails a few cells, each by a segment or a record or two | [accuracy](../docs/accuracy.md#against-the-last-release) |
+| An agent does not notice that another host reads its spool over NFS | [agent](second-look-agent.md) |
+| The gates against the accuracy of 0209a84 and 0.3.0 fail a few cells, each by a segment or a record or two | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
 | `cargo install --git` ignores the allocator's setting in `.cargo/config.toml` | [review](review-of-speed-work.md) |
 
 These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
 certificates do not expire. Never tried: the Dockerfile, NFS, FUSE and Amazon's own S3.
 
-## Fixed, wholly or but for what is listed above
+## Every entry
 
-Those that came before this list are in the [changelog](../CHANGELOG.md).
+Each is fixed, but for what is listed above or in the README. Outside checks of 0209a84 found those with an L, W, H, S or T, and an independent review those
+with an R. The others say who found them. Bugs that came before this list are in the [changelog](../CHANGELOG.md).
 
 ### Lost data
 
@@ -119,23 +126,80 @@ Those that came before this list are in the [changelog](../CHANGELOG.md).
 
 ### Found on the way
 
+- [What followed a partial connection's reset was whole](bugs/after-a-partial-reset.md)
+- [Agents called a moved cluster's old address for ever](bugs/agents-after-all-nodes-move.md)
 - [Every bound in `tcp` and `conntrack`](bugs/bounds-of-the-tracker.md)
 - [Captures that stop or start under a second apart](bugs/captures-that-stop-apart.md)
+- [Clock steps that were neither corrected nor a gap](bugs/clock-steps-that-hide.md)
+- [A late mirror's copy of a retried SYN counted as a retransmission](bugs/copy-of-a-retried-syn.md)
+- [Frames before a failed checksum were believed](bugs/damaged-compression.md)
+- [A mirror that went dark just after its agent's restart had no gap](bugs/dark-just-after-a-restart.md)
+- [Restarting an agent ended a dark mirror's gap](bugs/darkness-and-restarts.md)
 - [Times after the year 9999 could abort a command](bugs/dates-beyond-9999.md)
+- [When all disks turn slow, one node can be fenced (open)](bugs/disks-that-all-turn-slow.md)
+- [Draining two of three nodes never ended](bugs/draining-two-of-three.md)
+- [A drop before the first frame hid a late start](bugs/drop-before-the-first-frame.md)
+- [A frame's drop count marked too little when several interfaces were one tap](bugs/drop-count-among-interfaces.md)
+- [Drops after a clock step were marked at the wrong time](bugs/drops-after-a-clock-step.md)
+- [What a held-up capture tool dropped was no gap](bugs/drops-behind-a-backlog.md)
+- [A capture that started late or ended early among short connections had no gap](bugs/ends-among-short-connections.md)
+- [`verify --extract` wrote its sample into the sink that it read](bugs/extract-into-the-sink.md)
+- [A slow failover made a long wait's busy connections late](bugs/failover-as-busy-connections-come-due.md)
+- [A rotation's file that was cut before its first frame ended left no gap](bugs/file-cut-in-its-first-frame.md)
+- [`report taps` put a gap during a sink outage in the wrong minute](bugs/gap-in-a-sink-outage.md)
+- [Descriptors and an agent's memory grew in soaks (the memory is still open)](bugs/growth-in-soaks.md)
 - [A guessed shift of sequence numbers counted bytes twice](bugs/guessed-shift.md)
 - [Runs of the fault test with half-working faults](bugs/half-working-runs.md)
+- [A live pipe that was held up gave whole wrong records](bugs/held-up-pipe.md)
 - [A host's own frames ended a dark mirror's gap, in files and pipes](bugs/hosts-own-frames.md)
+- [An interface of a large pcapng that stopped for good had no gap](bugs/interface-that-stops.md)
 - [`records --joined` and DuckDB's view gave different rows](bugs/joined-rows-that-differ.md)
-- [`status` counted a tap's stall against the records after it](bugs/late-count-after-a-stall.md)
+- [The new only voter waited for the retired one](bugs/last-voter-waits-for-the-retired.md)
+- [`status` could not tell a stalled tap from one that was cut off](bugs/late-count-after-a-stall.md)
+- [Records that were on time counted as late after quick restarts](bugs/late-count-in-a-restart-loop.md)
+- [`status` dated a file by its second upload](bugs/late-for-a-second-upload.md)
+- [A leader on a narrow link kept its office, and held up every shard](bugs/leader-on-a-narrow-link.md)
 - [An agent logged ten lines a second while a node waited to join](bugs/log-of-a-node-that-waits.md)
 - [What long runs of the property tests and the simulator found](bugs/long-property-runs.md)
+- [A retransmission that crossed two taps counted as lost between them](bugs/loss-between-taps-of-two-ttls.md)
+- [A leader's death late in a stall marked later records `tap_behind`](bugs/needless-tap-behind.md)
+- [A new cluster on an old sink changed an old minute's report](bugs/new-cluster-changes-the-past.md)
+- [A node on a lossy link got its shards back over and over, and was excused while they stood still](bugs/node-on-a-lossy-link.md)
+- [A node that was started before `add-node` had answered exited](bugs/node-started-before-it-is-added.md)
+- [A retired node that woke gave agents old addresses](bugs/old-addresses-from-a-retired-node.md)
 - [A node of 0209a84 started on upgraded data](bugs/old-node-on-upgraded-data.md)
+- [A live replay of old captures stopped all commits](bugs/old-replay-outnumbers-live-taps.md)
+- [Moving one of two voters stopped the cluster](bugs/one-of-two-voters-moves.md)
+- [The outbox kept the limit of a disk that was full at the start](bugs/outbox-limit-of-the-start.md)
+- [`records --joined --to` left out the piece after a `fin`](bugs/piece-after-a-close.md)
+- [A pipe's agent went by its file's `max-lag`](bugs/pipe-ignored-max-lag-in-force.md)
 - [Promises that had become weaker since 0209a84](bugs/promises-that-had-become-weaker.md)
+- [A quiet pipe's agent is given up on before `max-lag` is over](bugs/quiet-pipe-has-less-than-max-lag.md)
 - [Retransmissions with random IP IDs passed for copies](bugs/random-ip-ids.md)
+- [Packets were refused within `max-lag`](bugs/refused-within-max-lag.md)
+- [A replaced node that woke kept its successor from having shards](bugs/replaced-node-wakes.md)
+- [A replaced voter that woke still voted, so a cut gave two leaders](bugs/replaced-voter-still-votes.md)
+- [A tap that was cut off by resets was taken for dead](bugs/reset-taken-for-a-dead-agent.md)
+- [A tap could be retired as of a time long past](bugs/retirement-dated-in-the-past.md)
+- [The capture rings could overflow in a pause shorter than `max-lag`, at any rate](bugs/ring-shorter-than-max-lag.md)
 - [A complete rotation that changes file in a long pause was partial](bugs/rotation-in-a-pause.md)
-- [Seed 20309: lost stores during a wait make records late (open)](bugs/seed-20309.md)
+- [After `reset-time`, `report taps` multiplied a tap's gaps](bugs/samples-of-two-runs.md)
+- [A second cluster could be founded once the nodes' marks had expired](bugs/second-cluster-after-marks-expire.md)
+- [A second signal killed an agent before it had spooled](bugs/second-signal.md)
+- [Seed 1710092: the simulator called a rightly idle record wrong](bugs/seed-1710092.md)
+- [Seed 20309: the simulator lost answers that TCP would have sent again](bugs/seed-20309.md)
 - [Seed 4340618: a give-up that the simulator called needless](bugs/seed-4340618.md)
 - [Seed 4501049: a record named a tap that had long ceased to hold it up](bugs/seed-4501049.md)
+- [Seed 4640180: the simulator held records to a timeout that was ordered after them](bugs/seed-4640180.md)
+- [`--site` denied a site that `--by site` showed](bugs/site-that-a-tap-has-left.md)
+- [A node whose clock was behind exported nothing early in a stall](bugs/slow-clock-without-a-vote.md)
+- [One stutter slowed fencing for a minute](bugs/slow-fencing-after-a-stutter.md)
+- [`analyze` merged the spools of taps whose names have a dot](bugs/spools-of-dotted-names.md)
 - [A failover took 4.2 s after a leader's second term](bugs/stale-stutter.md)
+- [Restarting the pipe agent of a standby link made it missing for good](bugs/standby-pipe-dark-for-good.md)
+- [Two of 12,000 new seeds fail (open)](bugs/two-seeds-that-fail.md)
+- [Two taps with the same wrong clock outvoted a new lone node](bugs/two-wrong-taps-and-a-lone-node.md)
 - [A file could be acknowledged in a folder that was not durable](bugs/unsynced-sink-folder.md)
 - [`verify --gaps` failed sound records](bugs/verify-gaps-false-alarm.md)
+- [`init` put three of five voters in one of three sites](bugs/voters-in-one-site.md)
+- [A node's window was taken for a tap's narrow link](bugs/window-taken-for-a-narrow-link.md)

@@ -339,3 +339,17 @@ fn nor_is_a_tap_retired_so_while_no_tap_is_heard() {
     let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
     assert!(leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO).is_some());
 }
+
+#[test]
+#[should_panic(expected = "the retirement is dated before its order")]
+fn a_retirement_holds_from_its_order_though_the_cluster_trails_by_under_a_minute() {
+    let scenario = scenario(600 * SECOND, vec![fault(&(Kind::TapStall, None, 15, 90))]);
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.run_until(60 * SECOND).unwrap();
+    let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
+    let is_refused =
+        leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO).is_some();
+    let is_current = world.raft.cluster.highest_position_us() > world.capture_time_us(50 * SECOND);
+    assert!(is_refused || is_current, "the retirement is dated before its order");
+}

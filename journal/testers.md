@@ -1,0 +1,37 @@
+# What independent testers found in 0.3.0, and in its fixes
+
+Each tester was a model that wrote none of the code. It had the brief, the promises and the list of known bugs, and one part of the system. A find had to
+repeat on the unchanged programs, as separate processes, and vanish without its trigger. Each has a file in [bugs/](known-bugs.md).
+
+| Part | Finds | The worst |
+|---|--:|---|
+| The cluster, and [every promise](promise-check.md) | 6 | A firewall's resets passed for an agent's death |
+| Agents, captures, the sink and its readers | 10 | A second SIGTERM discarded an agent's packets |
+| The operator's tools | 12 | `init` could put most voters in one site |
+| Fixes in the tracker, captures and founding | 6 | Four were new: missing time went unmarked, and reports lost loss |
+| Fixes in agents | 5 | Three were new, all with live pipes |
+| Fixes of the operator's finds | 5 | A replaced voter still voted. Three were new: one lost data in a drain |
+| Fixes in credit and waiting | 2 | Both were new: a node's window passed for a narrow link |
+| Further fixes in captures | 8 | Two were partly new: a stop's gap began too late |
+| Further fixes in Raft and control | 4 | One was new: a mistyped address could stop the cluster |
+
+Every tester of these found something, so more bugs are likely, above all in how missing time is inferred from capture files and pipes.
+
+## Fixes that were undone
+
+- [Null counts after an unsure D-SACK](bugs/w5-dsack-of-several-segments.md) took other connections' loss out of reports.
+- [Taking a pause at a change of file for no gap](bugs/rotation-in-a-pause.md) hid a missing file.
+- [Asking for one disk while several nodes drain](bugs/draining-two-of-three.md) could lose data.
+
+## Changed tests
+
+The testers of the fixes read every test and check that a fix had changed, and accepted all but these:
+
+- `a_long_site_cut_keeps_the_deadline_with_a_long_max_lag` was right, and the simulator's `Late` check with it. Both passed only because packets were
+  [refused](bugs/refused-within-max-lag.md). The test is now expected to fail, and the check excuses that case.
+- `a_voter_is_reached_at_its_new_address` was not wrong. It [now restarts the node with its new file](bugs/replaced-voter-still-votes.md), as the manual says.
+- An allowance for [seed 1710092](bugs/seed-1710092.md) was too wide, and was replaced.
+
+## Not tried
+
+This kernel has no netem, so nothing ran with delay or jitter between nodes. Nor did anything run on real capture cards, systemd, Docker or a real lifecycle rule.
