@@ -43,3 +43,6 @@ Dropping that second would make the narrow mark hit captures that stop together,
 
 **Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…`, `ends::a_busy_capture_…`, `ends::a_start_later_…`, `ends::a_start_over_…`, `ends::connections_that_…` and `ends::a_late_start_shows_…`. In the cluster: `captures_that_stop_a_moment_apart_…`.
 Expected failures: `ends::a_capture_that_starts_a_moment_late_…` and `ends::connections_that_a_stop_cuts_off_are_partial_beside_a_long_pipe`.
+
+**A cost that a tester of the fixes found.** If a tap's link is idle at first, and a few long connections then wake together, that passes for a late
+start: 1,329 of 1,508 records were partial without need. On that tap alone the bytes are those of a real late start, so the mark stays.

@@ -8,15 +8,18 @@ In 4 of 7 runs records were late (up to 32 s), or marked `tap_behind` against he
 **Cause.** Probation was 3 s however often a node failed, and without shards such a node shows few symptoms. Any tap that it reported as silent
 restarted the clock of the rule for standing shards, though no other node missed that tap. The rule for missed taps wants an unbroken silence, and each heartbeat that got through ended it.
 
-**Fix.** Probation is 3, 12, 48 and then 120 s while a node loses its shards again within ten minutes (`controller/node_monitor.rs`). A new process starts afresh,
+**Fix.** Probation is 3, 12 and then 30 s while a node loses its shards again within ten minutes (`controller/node_monitor.rs`). A new process starts afresh,
 so an operator who has mended the node need not wait long. A silent tap excuses a shard only if most nodes miss it, or most have missed some tap within a minute,
 as on a full network (`controller/tap_monitor.rs`).
 
 **A first attempt** counted failures only on the leader. But such a link also changes the leader every few seconds, so now every voter counts.
 
-**Result.** Four runs of 100 s at once on four busy cores: no record late or partial, and worst delays of 21.2, 24.5, 25.7 and 26.9 s.
+**A second** went on to 48 and 120 s. The fault test's `series-follower` and `series-member` then failed, since a node that had been through five faults
+was not taken back within 60 s.
 
-**Cost.** After repeated failures the other nodes carry a node's load for up to two minutes longer, and a drain that has only that node to go to waits as long.
+**Result,** with that second one. Four runs of 100 s at once on four busy cores: no record late or partial, and worst delays of 21.2, 24.5, 25.7 and 26.9 s.
+
+**Cost.** After repeated failures the other nodes carry a node's load for up to 30 s longer, and a drain that has only that node to go to waits as long.
 It still takes the shards of a node that dies.
 
 **Tests.** `probation_grows_while_failures_recur` and `a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_taps`. The second replaces

@@ -23,3 +23,6 @@ No live tap can be retired during a long stall. A retirement still holds from up
 
 **A tester of the fixes** paused all agents for 100 s, so that no watermark showed the lag, and the retirement was dated 102 s back. The lag is now
 also measured against the present, which runs on without them.
+
+**Still open.** If the node has also restarted meanwhile, it knows no present, and takes the order. And a retirement holds from up to a minute before
+its order: `a_retirement_holds_from_its_order_though_the_cluster_trails_by_under_a_minute` is expected to fail.

@@ -225,8 +225,9 @@ impl<'a> Supervisor<'a> {
             history.append([Event::End { counters: counters.clone(), wall_us: wall_us() }]);
             result = result.and(history.check());
         }
-        // A live tap that was given up on for a while has still done its work.
-        if counters.refused > 0 && (!shared.hello.live || counters.counted == 0) {
+        // A live tap that was given up on has still done its work. A replay of which nothing counted has not.
+        let is_vain_replay = crosstap_protocol::ids::is_replay(shared.hello.feed) && counters.counted == 0;
+        if counters.refused > 0 && (!shared.hello.live || is_vain_replay) {
             result = result.and(Err(anyhow!(
                 "{} packets were refused, because the cluster is already past their time or has a stopped \
                  shard (see `crosstap status`); older traffic needs a new cluster, or `crosstap analyze`",

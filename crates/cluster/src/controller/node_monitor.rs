@@ -11,7 +11,7 @@ const STAYS_UP_US: u64 = 10 * SECOND;
 /// A node that fails only while it has shards looks well without them. So each time that it loses them again within
 /// `RELAPSE_US`, its probation is this many times as long, up to a limit.
 const PROBATION_FACTOR: u64 = 4;
-const MAX_PROBATION_US: u64 = 120 * SECOND;
+const MAX_PROBATION_US: u64 = STALLED_PROBATION_US;
 const RELAPSE_US: u64 = 600 * SECOND;
 
 #[derive(Default)]
@@ -84,10 +84,8 @@ impl NodeMonitor {
         if self.last_report.as_ref().is_some_and(|last| last.report.process != report.process) {
             self.restarted_again = self.is_newly_restarted(now);
             self.restarted_at = Some(now);
-            // An operator who has mended the node need not wait.
-            if self.last_failure.take().is_some() {
-                self.stable_from = self.stable_from.min(now + STALLED_PROBATION_US);
-            }
+            // An operator may have mended the node.
+            self.last_failure = None;
         }
         self.last_report = Some(LastReport { at: now, report });
     }
@@ -215,8 +213,8 @@ mod tests {
     fn probation_grows_while_failures_recur() {
         let monitor = &mut NodeMonitor::default();
         let seconds = [10, 20, 40, 100, 300, 900, 910];
-        assert_eq!(seconds.map(|second| probation_s(monitor, second, 1)), [3, 12, 48, 120, 120, 3, 12]);
-        assert_eq!([930, 970].map(|second| probation_s(monitor, second, 2)), [31, 3], "after a restart");
+        assert_eq!(seconds.map(|second| probation_s(monitor, second, 1)), [3, 12, 30, 30, 30, 3, 12]);
+        assert_eq!([930, 970].map(|second| probation_s(monitor, second, 2)), [30, 3], "after a restart");
     }
 
     #[test]
