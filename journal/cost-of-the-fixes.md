@@ -1,8 +1,24 @@
-# What the fixes of 0.3.0 cost
+# What the fixes cost
 
 Each file in [bugs/](known-bugs.md) has its own cost. This is the sum.
 
-## Speed and memory
+## From 0.3.0 to 0.4.0
+
+`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. No difference shows.
+
+| | 7c3bdc1 | 3d1f9fa |
+|---|--:|--:|
+| M packets per CPU-second | 4.32, 4.53, 4.42 | 4.54, 4.41, 4.31 |
+| resident bytes per connection | 436 to 441 | 435 to 462 |
+| worst delay, s | 19.6 to 19.7 | 19.8 |
+
+That run has no capture files and no distance. Files that start or end apart are read up to five more times, and a node with little memory needs more round trips
+for a batch. A node that keeps failing stays without shards for up to 30 s, and an agent that is killed behind a proxy is waited for up to `max-lag`.
+The wire changed, so the two releases cannot run together. Stored formats kept their versions.
+
+## From 0209a84 to 0.3.0
+
+### Speed and memory
 
 `crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. 1b175ea has all the first
 fixes, and lacks some from the second looks.
@@ -22,7 +38,7 @@ The gain is from the longer batches and the codec, which came before the fixes. 
 doubled the bytes on the wire and cost 14 to 22% of the speed, on busy cores. Long pipes into `analyze` take two to three times the processor,
 and every capture file is read once more for its drop counts.
 
-## Availability
+### Availability
 
 - No cluster is founded while its sink is away, and a node publishes nothing until its peers have confirmed the sink.
 - A node that restarts twice in 10 s has no shards for 13 s more. One whose Raft log hangs for 60 s exits.
@@ -30,7 +46,7 @@ and every capture file is read once more for its drop counts.
 - `status` takes up to 0.3 s longer, and 1 s just after a death.
 - More records are partial, each for a cause that used to go unmarked.
 
-## Formats
+### Formats
 
 The wire, records, summaries, shard deltas and the Raft log are of version 3, and slices and spools of version 2. Older stored ones are read.
 Nodes and agents of two releases cannot run together, and there is no way back.

@@ -2,7 +2,26 @@
 
 [`tools/faults`](../tools/faults/README.md) has the method. The last check comes first, and then the earlier runs.
 
-## The last check
+## 0.4.0
+
+On the same machine. No limit, workload or seed was changed, and no packet was lost or counted twice.
+
+| Build | Run | Passed |
+|---|---|---|
+| b9d1b3b | The whole suite, `--jobs 26` on 16 cores, with the machine's load near 380 | 90 of 94 |
+| 3d1f9fa | The whole suite, `--jobs 32` on the idle machine | 94 of 94 |
+
+| Failed at b9d1b3b | Why |
+|---|---|
+| `series-follower`, `series-member` | [Probation](bugs/node-on-a-lossy-link.md) had grown to 120 s. Fixed |
+| `tap-12s-late` | The agent [exited with an error](bugs/old-replay-outnumbers-live-taps.md). Fixed |
+| `evict-and-kill` | A failover of 4.8 s, of which 1.1 s passed before the fencing. We put it down to the load: three runs each, side by side, gave 3.2 to 3.6 s, and 2.7 to 3.6 s on 0.3.0 |
+
+At 3d1f9fa, 20,004 new simulator seeds pass, a sixth from each family. [Two of 12,000 earlier ones](bugs/two-seeds-that-fail.md) do not. Of the 81
+scripts that showed the first bugs, 78 pass. Those of S5, H13 and L12's moved file fail, for the reasons [below](#the-scripts-that-showed-the-bugs).
+Five runs with a lossy node had no late or partial record.
+
+## The last check of 0.3.0
 
 It ran on a 32-core AMD EPYC virtual machine that was full of other work. No limit, workload or seed was changed. No check found a packet lost or counted twice, or a whole record that was wrong.
 

@@ -12,7 +12,12 @@ These need long runs or chance, or are small, or nobody has found a way to know 
 | A proxy that keeps source ports and closes all links is taken for the agent's death, so packets go to the spool | [resets](bugs/reset-taken-for-a-dead-agent.md) |
 | Nodes' marks can expire while the whole cluster is off, and a second cluster can then be founded on its sink | [marks](bugs/second-cluster-after-marks-expire.md) |
 | A leader on a nearly blocked uplink went only after 10 s in one run, and 87 records were up to 2 s late | [leader](bugs/leader-on-a-narrow-link.md) |
-| In soaks of 30 minutes with faults, an agent of 12 taps grows by 25 to 30 MiB, probably in its allocator | [soaks](bugs/growth-in-soaks.md) |
+| With a `max-lag` over 24 s, an agent that is paused just as it seals a batch makes its records late, and `status` counts only some | [paused](bugs/paused-as-it-seals.md) |
+| `retire-tap` can be dated further back if all agents are held up and the node has restarted | [retirement](bugs/retirement-dated-in-the-past.md) |
+| A few long connections that wake together on an idle link pass for a capture's late start, which 0.3.0 left whole | [captures](bugs/captures-that-stop-apart.md) |
+| Two early records that prove to be one connection stay two first pieces, so reports can have a few connections fewer than the records | [the record](../docs/record.md#early-records) |
+| A node that is retired while cut off never exits | [retired](bugs/retired-while-cut-off.md) |
+| In soaks of 30 minutes with faults, an agent of 12 taps grows by 20 to 30 MiB, probably in its allocator. It levelled off only in the last | [soaks](bugs/growth-in-soaks.md) |
 | A node with too little memory for a batch falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
 | If all running taps are behind the committed time, the cluster waits until they reach it | [old replays](bugs/old-replay-outnumbers-live-taps.md) |
 | `status` can count too many as late after a node's restart if the tap's agent is dead, or beside a clock that is over 0.3 s off | [sealing](bugs/late-count-after-a-stall.md), [restarts](bugs/late-count-in-a-restart-loop.md) |
@@ -171,6 +176,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A live replay of old captures stopped all commits](bugs/old-replay-outnumbers-live-taps.md)
 - [Moving one of two voters stopped the cluster](bugs/one-of-two-voters-moves.md)
 - [The outbox kept the limit of a disk that was full at the start](bugs/outbox-limit-of-the-start.md)
+- [An agent that is paused as it seals a batch makes its records late (open)](bugs/paused-as-it-seals.md)
 - [`records --joined --to` left out the piece after a `fin`](bugs/piece-after-a-close.md)
 - [A pipe's agent went by its file's `max-lag`](bugs/pipe-ignored-max-lag-in-force.md)
 - [Promises that had become weaker since 0209a84](bugs/promises-that-had-become-weaker.md)
@@ -180,6 +186,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A replaced node that woke kept its successor from having shards](bugs/replaced-node-wakes.md)
 - [A replaced voter that woke still voted, so a cut gave two leaders](bugs/replaced-voter-still-votes.md)
 - [A tap that was cut off by resets was taken for dead](bugs/reset-taken-for-a-dead-agent.md)
+- [A node that is retired while it is cut off never exits (open)](bugs/retired-while-cut-off.md)
 - [A tap could be retired as of a time long past](bugs/retirement-dated-in-the-past.md)
 - [The capture rings could overflow in a pause shorter than `max-lag`, at any rate](bugs/ring-shorter-than-max-lag.md)
 - [A complete rotation that changes file in a long pause was partial](bugs/rotation-in-a-pause.md)

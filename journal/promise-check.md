@@ -1,5 +1,7 @@
 # Checking the 69 promises from outside
 
+This is the check that led up to 0.3.0. [That of 0.4.0](promise-check-of-0.4.0.md) is the latest.
+
 A model that wrote none of the product checked the promises that the brief and the manual of 0209a84 make. It used release builds without LTO,
 and a harness that shares nothing with the fault test and is not in this repository.
 
@@ -128,7 +130,7 @@ They are for 855d8e4, unless a row names another commit.
 | 855d8e4 | 58 histories, 22 commands | P15, three times. The three below |
 | e1a8da4 | 5 histories, 4 commands | P22 again: 1,420 counted, none late |
 
-- `set-lag` once showed 375 records 41 s late, in three runs. That is the harness's reckoning. An agent writes a batch to its history before it seals it, and was frozen between the two.
+- `set-lag` once showed 375 records 41 s late, in three runs. That was put down to the harness's reckoning, which is [only part of it](bugs/paused-as-it-seals.md). An agent writes a batch to its history before it seals it, and was frozen between the two.
   An agent that is made to stop at that very write gives the same picture: one batch's records 40.5 s late by the history, and none by `status`.
 - One of three runs that freeze it in mid-batch, with the leader killed, marked 243 records `tap_behind` that began after the stall. That was [fixed afterwards](bugs/needless-tap-behind.md).
 

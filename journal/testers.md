@@ -5,7 +5,7 @@ repeat on the unchanged programs, as separate processes, and vanish without its 
 
 | Part | Finds | The worst |
 |---|--:|---|
-| The cluster, and [every promise](promise-check.md) | 6 | A firewall's resets passed for an agent's death |
+| The cluster, and [every promise](promise-check-of-0.4.0.md) | 6 | A firewall's resets passed for an agent's death |
 | Agents, captures, the sink and its readers | 10 | A second SIGTERM discarded an agent's packets |
 | The operator's tools | 12 | `init` could put most voters in one site |
 | Fixes in the tracker, captures and founding | 6 | Four were new: missing time went unmarked, and reports lost loss |
@@ -14,8 +14,10 @@ repeat on the unchanged programs, as separate processes, and vanish without its 
 | Fixes in credit and waiting | 2 | Both were new: a node's window passed for a narrow link |
 | Further fixes in captures | 8 | Two were partly new: a stop's gap began too late |
 | Further fixes in Raft and control | 4 | One was new: a mistyped address could stop the cluster |
+| The last fixes | 2 | One was new: an idle link can pass for a late start |
+| Every promise again | 2 | An agent that is paused as it seals a batch |
 
-Every tester of these found something, so more bugs are likely, above all in how missing time is inferred from capture files and pipes.
+Every tester found something, so more bugs are likely, above all in how missing time is inferred from capture files and pipes.
 
 ## Fixes that were undone
 
@@ -30,7 +32,7 @@ The testers of the fixes read every test and check that a fix had changed, and a
 - `a_long_site_cut_keeps_the_deadline_with_a_long_max_lag` was right, and the simulator's `Late` check with it. Both passed only because packets were
   [refused](bugs/refused-within-max-lag.md). The test is now expected to fail, and the check excuses that case.
 - `a_voter_is_reached_at_its_new_address` was not wrong. It [now restarts the node with its new file](bugs/replaced-voter-still-votes.md), as the manual says.
-- An allowance for [seed 1710092](bugs/seed-1710092.md) was too wide, and was replaced.
+- An allowance for [seed 1710092](bugs/seed-1710092.md) was too wide, and was replaced. That for [seed 4640180](bugs/seed-4640180.md) is wider than needed, but no wider than in 0.3.0.
 
 ## Not tried
 

@@ -35,6 +35,3 @@ With a `max-lag` of 60 s and a stall of 45 s, 84 and 96 records came after 47 s 
 **Tests,** in `tools/sim/src/waiting.rs`: `a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag`, `a_long_site_cut_costs_no_packet_within_a_long_max_lag`
 and `a_long_site_cut_keeps_the_deadline_with_the_default_max_lag`. The cost is shown by three that are expected to fail: `a_long_site_cut_keeps_the_deadline_with_a_long_max_lag`,
 `a_site_cut_keeps_the_deadline_of_a_short_idle_timeout` and `a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_a_long_max_lag`. The simulator's `Late` let the second case through already, and now the first too, for 5 s after the wait.
-
-**A sibling, open.** The last check of the promises paused an agent for 40 s within 0.1 ms of its sealing a batch, with a `max-lag` of 1 m. Only the
-agent had the batch, so its records were 40 s late with no node failing, and `status` counted a third of them. That was not traced.
