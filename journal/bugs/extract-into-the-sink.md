@@ -8,6 +8,9 @@
 
 **Fix.** A target with summaries is refused. Extracts have none, so several still gather in one place.
 
+**A tester of the fix** found that it still took a folder inside the sink, a new cluster's sink, and an extract as its own target. A target in
+the source, also through a link, or with a `nodes` folder is now refused too. The test failed before that.
+
 **Cost.** None.
 
 **Tests.** `a_sample_is_not_extracted_into_a_sink_that_is_in_use`.

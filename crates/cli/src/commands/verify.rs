@@ -5,6 +5,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use anyhow::ensure;
+use crosstap_export::layout::{NODES, SUMMARIES};
 use crosstap_sink::Sink;
 use crosstap_traffic::{Profile, Sample, Traffic};
 use crosstap_verify::{Options, check_sink, compare_sinks, extract};
@@ -68,9 +69,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ensure!(difference.is_empty(), "{} and {other} hold different records", args.sink);
         printed?;
     } else if let Some(to) = args.extract {
+        ensure!(!sink.holds(&to), "{to} lies in the sink that is read; extract into a place of its own");
         let target = Sink::open(&to)?;
-        // An extract has no summaries.
-        let is_in_use = !target.folders(crosstap_export::layout::SUMMARIES).await?.is_empty();
+        let is_in_use =
+            target.folders("").await?.iter().any(|folder| [SUMMARIES, NODES].contains(&&**folder));
         ensure!(!is_in_use, "{to} is the sink of a cluster or an analysis; extract into a place of its own");
         let all = extract(&sink, sample, &target).await?;
         writeln!(out, "read {all}")?;

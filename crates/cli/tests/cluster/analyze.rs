@@ -210,6 +210,13 @@ fn a_sample_is_not_extracted_into_a_sink_that_is_in_use() {
         command.current_dir(&dir);
         command
     };
-    fail_with(&mut extract("./sink"), "extract into a place of its own");
-    (0..2).for_each(|_| _ = succeed(&mut extract("sample")));
+    std::fs::create_dir_all(dir.path().join("new/nodes")).unwrap();
+    std::os::unix::fs::symlink("sink/connections", dir.path().join("link")).unwrap();
+    for place in ["./sink", "sink/connections", "sink/sample/deeper", "link/sample", "new"] {
+        fail_with(&mut extract(place), "extract into a place of its own");
+    }
+    assert!(!dir.path().join("sink/sample").exists());
+    (0..2).for_each(|_| _ = succeed(&mut extract("sink-sample")));
+    let mut again = crosstap("verify sink-sample --sample 2 --extract sink-sample");
+    fail_with(again.current_dir(&dir), "extract into a place of its own");
 }

@@ -129,6 +129,17 @@ impl Sink {
         Ok(Sink { address: address.into(), store: Store::S3(Arc::new(bucket)) })
     }
 
+    /// Whether that address, which need not exist, is this sink's or lies inside it.
+    pub fn holds(&self, address: &str) -> bool {
+        let resolved = |address: &str| {
+            let path = std::path::absolute(address).ok().filter(|_| !is_url(address))?;
+            path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok())
+        };
+        let [own, other] =
+            [&*self.address, address].map(|address| resolved(address).unwrap_or(address.into()));
+        other.starts_with(own)
+    }
+
     pub fn address(&self) -> &str {
         &self.address
     }
