@@ -96,6 +96,25 @@ fn the_eviction_of_an_exported_connection_is_counted_and_marks_its_next_record()
 }
 
 #[test]
+#[should_panic(expected = "one connection has two first pieces")]
+fn early_records_that_prove_to_be_one_connection_have_one_first_piece() {
+    let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
+    // Replies take five requests' time, so the first packets of the two directions share no number.
+    let mut packets = Vec::new();
+    for at_us in (0..20).map(|at| START_US + at * 20 * MS) {
+        packets.extend([ends.data(at_us), ends.send(at_us + 90 * MS, Side::High, Flags::ACK, 50)]);
+    }
+    packets.sort_by_key(|packet| packet.segment.time_us);
+    shard.feed(&at_one_tap(packets[4..6].to_vec()));
+    shard.export_due(all_before(u64::MAX), &[0]);
+    shard.feed(&at_one_tap(packets[6..].to_vec()));
+    let records = shard.finish(START_US + 9 * SECOND);
+    assert_eq!(shard.sums.sum("connections", |_| true), 1);
+    let first_pieces = records.iter().filter(|record| record.resumed_from_us.is_none());
+    assert_eq!(first_pieces.count(), 1, "one connection has two first pieces");
+}
+
+#[test]
 fn early_exports_change_no_other_record_and_no_total_and_survive_failovers() {
     let (mut exported, mut later) = (0, 0);
     for seed in seeds(150) {
