@@ -19,5 +19,4 @@ s and 20 minutes before a range. They now have a sample 10 s before it, and the 
 **A tester of the fixes** found that any later run on the sink then turned a finished day's totals null. They now stay if no minute follows the last
 sample's (`a_later_run_leaves_a_finished_ones_totals_as_they_were`).
 
-**Still open.** Time jumps after a wait, so a gap that begins in a minute's last 20 s goes wholly to the next minute's `feed_gap_ms`. `report gaps`
-has it right. `a_gap_that_begins_in_a_minutes_last_seconds_is_not_denied_there` is expected to fail.
+It also found [a gap that went to the next minute](gap-booked-on-the-next-minute.md).

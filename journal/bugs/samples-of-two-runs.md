@@ -11,4 +11,5 @@ is higher than today's still reads as a gain; samples do not name their run.
 
 **Cost.** An agent that restarts twice in a minute with drops has a null total for that range.
 
-**Tests.** `totals_of_two_runs_at_one_time_are_not_added_over_and_over`.
+**Tests.** `totals_of_two_runs_at_one_time_are_not_added_over_and_over`. `a_lone_sample_from_before_a_reset_of_the_time_is_no_gain` is expected to
+fail: its samples are also those of an agent that drops packets and restarts, so only a new format of the summaries could tell them apart.

@@ -206,7 +206,9 @@ impl From<ReportError> for Refusal {
     fn from(error: ReportError) -> Refusal {
         match error {
             ReportError::Question(problem) => Refusal(StatusCode::BAD_REQUEST, problem.to_owned()),
-            ReportError::UnknownName(problem) => Refusal(StatusCode::BAD_REQUEST, problem),
+            ReportError::UnknownName(problem) | ReportError::MovedTap(problem) => {
+                Refusal(StatusCode::BAD_REQUEST, problem)
+            }
             ReportError::Sink(error) => error.into(),
         }
     }

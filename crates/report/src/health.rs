@@ -4,10 +4,14 @@ use std::collections::BTreeMap;
 
 use crosstap_export::TapHealth;
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{HealthSample, Summary};
+use crosstap_export::summary::{HealthSample, NO_NAME, Summary};
+use crosstap_timing::SECOND;
 
 use crate::measures::{Cells, count};
 use crate::text::Value;
+
+/// The place of the gaps' total among a feed's.
+const GAP: usize = 0;
 
 /// Give it the minutes in order. It keeps no sample.
 #[derive(Default)]
@@ -17,6 +21,8 @@ pub struct Feeds {
     first_us: Option<u64>,
     /// And of the latest within the range.
     last_us: Option<u64>,
+    /// The range's start, until its first minute is added.
+    start_us: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -25,6 +31,10 @@ struct Feed {
     max_lag_us: Option<u64>,
     /// Of gaps, refusals and drops.
     totals: [Total; 3],
+    /// When its latest sample was taken, openings apart.
+    taken_us: u64,
+    /// The end of the latest second in which it had a gap.
+    missing_until_us: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -41,20 +51,26 @@ struct Total {
 
 impl Feeds {
     /// Starts from the totals of the latest minute before the range, which starts at `start_us`.
-    pub fn after(before: Option<&Summary>, start_us: u64) -> Feeds {
+    pub fn after(before: Option<&(u64, Summary)>, start_us: u64) -> Feeds {
         let mut feeds = Feeds::default();
-        before.inspect(|before| feeds.add(before));
+        before.inspect(|(minute, before)| feeds.add(*minute, before));
         let is_stale = feeds.end_short_of(start_us);
-        feeds.last_us = None;
+        (feeds.last_us, feeds.start_us) = (None, Some(start_us));
         for feed in feeds.taps.values_mut() {
             let totals =
                 feed.totals.map(|Total { latest, .. }| Total { latest, is_stale, ..Total::default() });
-            *feed = Feed { totals, ..Feed::default() };
+            *feed = Feed { totals, is_sampled: false, max_lag_us: None, ..*feed };
         }
         feeds
     }
 
-    pub fn add(&mut self, summary: &Summary) {
+    pub fn add(&mut self, minute: u64, summary: &Summary) {
+        let start_us = self.start_us.take();
+        let carried: Vec<_> = (self.taps.iter())
+            .filter_map(|(name, feed)| {
+                Some((name.clone(), feed.gap_before(start_us?, name, minute, summary)))
+            })
+            .collect();
         let name = |tap| summary.names.get(tap).unwrap_or_default().to_owned();
         let rows = summary.tables.health.rows();
         let times_us = || rows.iter().flat_map(|(_, samples)| samples).map(|sample| sample.time_us);
@@ -73,6 +89,22 @@ impl Feeds {
             let feed = self.taps.entry(name(*tap)).or_insert(Feed { totals, ..Feed::default() });
             samples.iter().for_each(|sample| feed.add(sample));
         }
+        for (tap, carried_us) in carried {
+            self.taps.entry(tap).or_default().totals[GAP].correct(carried_us, u64::saturating_sub);
+        }
+        for ((tap, _), absence) in summary.tables.absences.rows() {
+            let Some(feed) = self.taps.get_mut(&name(*tap)) else { continue };
+            if absence.retired {
+                // No further sample will come.
+                feed.missing_until_us = 0;
+            } else if let Some(last) = absence.missing_seconds.checked_ilog2() {
+                feed.missing_until_us = minute * MINUTE_US + u64::from(last + 1) * SECOND;
+            }
+        }
+    }
+
+    pub fn has_unsampled_gap(&self) -> bool {
+        self.taps.values().any(Feed::has_unsampled_gap)
     }
 
     /// Whether the samples cease too soon to give the totals at that time, as they do while the sink is away.
@@ -87,9 +119,19 @@ impl Feeds {
         minutes[0] <= sampled && minutes[1] > sampled + 1
     }
 
-    /// For samples that end short of the range's end: keeps only the totals that `later`, a minute after the range,
-    /// shows unchanged.
-    pub fn confirm(&mut self, later: &Summary) {
+    /// Ends the range at `end_us`, with what the first minute after it shows.
+    pub fn close(&mut self, end_us: u64, minute: u64, later: &Summary) {
+        if self.end_short_of(end_us) {
+            return self.confirm(later);
+        }
+        for (name, feed) in &mut self.taps {
+            let carried_us = feed.gap_before(end_us, name, minute, later);
+            feed.totals[GAP].correct(carried_us, u64::saturating_add);
+        }
+    }
+
+    /// Keeps only the totals that `later` shows unchanged.
+    fn confirm(&mut self, later: &Summary) {
         let rows = later.tables.health.rows();
         for (name, feed) in &mut self.taps {
             let own = rows.iter().filter(|((tap, _), _)| later.names.get(*tap) == Some(name));
@@ -120,8 +162,30 @@ impl Feeds {
 }
 
 impl Feed {
+    fn has_unsampled_gap(&self) -> bool {
+        self.missing_until_us > self.taken_us
+    }
+
+    /// How much gap the tap's next sample adds from before `edge_us`: what the seconds that it misses from there on
+    /// cannot hold. `later` is the summary of `minute`, the first from there on.
+    fn gap_before(&self, edge_us: u64, name: &str, minute: u64, later: &Summary) -> Option<u64> {
+        if !self.has_unsampled_gap() {
+            return Some(0);
+        }
+        let key = (later.names.find(name)?, NO_NAME);
+        let next = later.tables.health.get(key)?.iter().filter(|sample| !sample.is_opening()).min()?;
+        let seconds = next.time_us.saturating_sub(minute * MINUTE_US).div_ceil(SECOND).min(60);
+        let missing = later.tables.absences.get(key).map_or(0, |absence| absence.missing_seconds);
+        let after_us = u64::from((missing & ((1 << seconds) - 1)).count_ones()) * SECOND;
+        let rise_us = next.gap_us.saturating_sub(self.totals[GAP].latest?);
+        Some(rise_us.saturating_sub(after_us).min(edge_us.saturating_sub(self.taken_us)))
+    }
+
     fn add(&mut self, sample: &HealthSample) {
         self.is_sampled = true;
+        if !sample.is_opening() {
+            self.taken_us = sample.time_us;
+        }
         self.max_lag_us = self.max_lag_us.max(sample.lag_us);
         for (total, now) in self.totals.iter_mut().zip(totals_of(sample)) {
             now.into_iter().for_each(|now| total.add(now, sample));
@@ -134,6 +198,11 @@ fn totals_of(sample: &HealthSample) -> [Option<u64>; 3] {
 }
 
 impl Total {
+    fn correct(&mut self, amount: Option<u64>, apply: fn(u64, u64) -> u64) {
+        self.is_unknown |= amount.is_none();
+        self.gained = self.gained.map(|gained| apply(gained, amount.unwrap_or(0)));
+    }
+
     fn add(&mut self, now: u64, sample: &HealthSample) {
         let (previous, was_stale) = (self.latest.replace(now), std::mem::take(&mut self.is_stale));
         // A total that fell has started again from zero. But if it soon falls again or is back where it was, the

@@ -10,6 +10,7 @@ mod load;
 mod lookup;
 mod measures;
 mod missing;
+mod moves;
 mod names;
 mod notes;
 mod query;

@@ -24,10 +24,14 @@ pub fn each_minute(
         .try_buffered(MINUTES_AT_ONCE)
 }
 
-/// The summary of the latest minute before `minute` that has one.
-pub async fn latest_before(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Option<Summary>, SinkError> {
+/// The latest minute before `minute` that has a summary, with that summary.
+pub async fn latest_before(
+    sink: &Sink,
+    minute: u64,
+    wanted: Wanted,
+) -> Result<Option<(u64, Summary)>, SinkError> {
     match MinuteWalk::new(sink, SUMMARIES, 0..minute, Order::NewestFirst).next().await? {
-        Some(minute) => Ok(Some(read_minute(sink, minute, wanted).await?)),
+        Some(minute) => Ok(Some((minute, read_minute(sink, minute, wanted).await?))),
         None => Ok(None),
     }
 }

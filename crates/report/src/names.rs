@@ -55,7 +55,7 @@ async fn check(sink: &Sink, time: TimeRange, taps: &[&str], site: Option<&str>) 
     if known.check(taps, site).is_ok() {
         return Ok(());
     }
-    load::latest_before(sink, u64::MAX, NAMES_ONLY).await?.iter().for_each(|latest| known.add(latest));
+    load::latest_before(sink, u64::MAX, NAMES_ONLY).await?.iter().for_each(|(_, latest)| known.add(latest));
     let mut minutes = pin!(load::each_minute(sink, time.minutes(), NAMES_ONLY));
     while known.check(taps, site).is_err()
         && let Some((_, summary)) = minutes.try_next().await?

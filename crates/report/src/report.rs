@@ -12,6 +12,7 @@ use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::Feeds;
 use crate::measures::Cells;
 use crate::missing::MissingTaps;
+use crate::moves::Moves;
 use crate::notes::Doubts;
 use crate::text::Value;
 use crate::time::now_us;
@@ -27,6 +28,8 @@ pub enum ReportError {
     Question(&'static str),
     #[error("{0}")]
     UnknownName(String),
+    #[error("{0}")]
+    MovedTap(String),
     #[error(transparent)]
     Sink(#[from] SinkError),
 }
@@ -43,7 +46,7 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
 }
 
 /// `blank` is the question's view of an empty summary.
-async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
+async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let View { kind, by, scope, query, .. } = blank;
     let is_of_links = by == By::Link || query.link.is_some();
     let names_dead_links = is_of_links || matches!(kind, Kind::Loss | Kind::Handshakes);
@@ -55,10 +58,17 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
     if names_dead_links {
         look_back(sink, looked_back.clone(), &mut finder).await?;
     }
-    let before = match kind {
-        Kind::Taps => load::latest_before(sink, range.start, SMALLEST).await?,
-        _ => None,
+    // A site's own rows are kept apart from the start, and a minute's row has one minute's sites.
+    let site_of_taps = query.site.as_deref().filter(|_| scope != Scope::Site && by != By::Minute);
+    let before = match kind == Kind::Taps || site_of_taps.is_some() {
+        true => load::latest_before(sink, range.start, SMALLEST).await?,
+        false => None,
     };
+    let mut moves = Moves::default();
+    if let (Some(site), Some((minute, before))) = (site_of_taps, &before) {
+        moves.add(site, *minute, before);
+    }
+    let before = before.filter(|_| kind == Kind::Taps);
     let mut feeds = Feeds::after(before.as_ref(), range.start * MINUTE_US);
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
@@ -70,8 +80,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
         missing.add(minute, &summary);
         doubts.add(&summary);
         if kind == Kind::Taps {
-            feeds.add(&summary);
+            feeds.add(minute, &summary);
         }
+        site_of_taps.inspect(|site| moves.add(site, minute, &summary));
         if names_dead_links {
             finder.add(minute, &summary);
         }
@@ -86,24 +97,26 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, SinkError> {
         std::future::ready(Ok(()))
     });
     let ((), found) = futures::try_join!(read, inspect(sink, range.clone(), Source::Summaries))?;
+    moves.check()?;
     if !ends_with_traffic {
         look_ahead(sink, range.end, &mut missing).await?;
     }
     // If nothing follows, the run is over, and so are its gaps and drops.
+    let end_us = range.end.saturating_mul(MINUTE_US);
     if range.end < u64::MAX
-        && feeds.end_short_of(range.end.saturating_mul(MINUTE_US))
+        && (feeds.end_short_of(end_us) || feeds.has_unsampled_gap())
         && let Some((later_minute, later)) =
             std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?
         && !feeds.end_with_their_run([last_minute, later_minute])
     {
-        feeds.confirm(&later);
+        feeds.close(end_us, later_minute, &later);
     }
     finder.doubt(found.doubtful);
     if finder.has_spell_before(range.start) {
         finder.doubt(inspect(sink, looked_back, Source::Summaries).await?.doubtful);
     }
 
-    let problems = before.into_iter().flat_map(|before| before.problems);
+    let problems = before.into_iter().flat_map(|(_, before)| before.problems);
     let problems =
         std::mem::take(&mut all.problems).into_iter().chain(problems).chain(found.problems).collect();
     let dead_links = &finder.finish(query);

@@ -1,5 +1,5 @@
 use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
-use crosstap_report::{Kind, Query, parse_time};
+use crosstap_report::{Kind, Query, parse_time, report};
 use crosstap_sink::roll_up;
 use crosstap_testkit::{PushWhole, RecordMaker};
 use serde_json::json;
@@ -148,12 +148,54 @@ async fn a_later_run_leaves_a_finished_ones_totals_as_they_were() {
     assert_eq!(dropped(&runs, "08:00", "09:00").await, Some(7));
 }
 
+/// `feed_gap_ms` in the minutes 08:00, 08:01 and 08:02, and in all three, of a tap with these gaps. The leader
+/// takes its samples and writes its openings at the given seconds. All times count from 08:00.
+async fn gaps_by_minute(gaps_ms: &[(u64, u64)], sampled_s: &[u64]) -> [u64; 4] {
+    let (fixture, start_us) = (Fixture::empty(), parse_time("2027-01-15 08:00").unwrap());
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    gaps_ms.iter().for_each(|(from, to)| exporter.note_gap(0, start_us + from * 1000..start_us + to * 1000));
+    fixture.publish(&seal("n1", vec![exporter.cut()])).await;
+    let mut gap_us = 0;
+    for &second in sampled_s {
+        let is_opening = second % 60 == 0;
+        if !is_opening {
+            gap_us =
+                gaps_ms.iter().map(|&(from, to)| (second * 1000).clamp(from, to) - from).sum::<u64>() * 1000;
+        }
+        let (tap, lag_us) = (fixture.labels.tap_name(0).to_owned(), (!is_opening).then_some(0));
+        let health = TapHealth { tap, gap_us, lag_us, ..TapHealth::default() };
+        fixture
+            .publish(&[health_file(&format!("n1-{second}"), start_us + second * 1_000_000, &[health])])
+            .await;
+    }
+    let mut totals = [0; 4];
+    for (total, (from, to)) in totals.iter_mut().zip([(0, 1), (1, 2), (2, 3), (0, 3)]) {
+        let query = options(&format!("--from 2027-01-15T08:0{from} --to 2027-01-15T08:0{to}"));
+        *total = fixture.report(Kind::Taps, &query).await[0]["feed_gap_ms"].as_u64().unwrap();
+    }
+    totals
+}
+
 #[tokio::test]
-#[should_panic(expected = "the gap's first seconds are booked on the next minute")]
 async fn a_gap_that_begins_in_a_minutes_last_seconds_is_not_denied_there() {
-    let stall = sampled(&[("08:00:34", 0), ("08:00:44", 0), ("08:01:24", 40_000)]).await;
-    let first = dropped(&stall, "08:00", "08:01").await;
-    assert_ne!(first, Some(0), "the gap's first seconds are booked on the next minute");
+    let stall = gaps_by_minute(&[(44_000, 84_000)], &[0, 34, 44, 60, 84, 114, 120, 124, 174]).await;
+    assert_eq!(stall, [16_000, 24_000, 0, 40_000]);
+    let steady = [0, 4, 54, 60, 64, 114, 120, 124, 174];
+    assert_eq!(gaps_by_minute(&[(55_000, 58_000)], &steady).await, [3000, 0, 0, 3000]);
+    assert_eq!(gaps_by_minute(&[(30_000, 150_000)], &steady).await, [30_000, 60_000, 30_000, 120_000]);
+    let brief = [(10_000, 10_250), (56_000, 56_250), (70_000, 70_001)];
+    assert_eq!(gaps_by_minute(&brief, &steady).await, [500, 1, 0, 501]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the earlier run's total is booked as a gain")]
+async fn a_lone_sample_from_before_a_reset_of_the_time_is_no_gain() {
+    let reset = sampled(&[("08:00:01", 0), ("08:00:11", 0), ("08:00:15", 10), ("08:00:21", 0)]).await;
+    assert_ne!(
+        dropped(&reset, "08:00", "08:01").await,
+        Some(10),
+        "the earlier run's total is booked as a gain"
+    );
 }
 
 #[tokio::test]
@@ -217,4 +259,36 @@ async fn a_tap_that_changes_site_within_a_commit_keeps_its_connections() {
         at_former[0]["connections"],
         sites.iter().find(|row| row["site"] == *former).unwrap()["connections"]
     );
+}
+
+#[tokio::test]
+async fn a_site_is_not_given_what_its_tap_saw_at_another() {
+    let fixture = Fixture::empty();
+    for (minute, site) in [(0, "oslo"), (1, "oslo"), (2, "bergen"), (3, "bergen")] {
+        let taps = [("moved", site), ("fixed", "bodo")].map(|(tap, site)| TapHealth {
+            tap: tap.into(),
+            site: site.into(),
+            ..TapHealth::default()
+        });
+        let time_us = parse_time(&format!("2027-01-15 08:0{minute}:10")).unwrap();
+        fixture.publish(&[health_file(&format!("n1-{minute}"), time_us, &taps)]).await;
+    }
+    for (kind, line, is_refused) in [
+        (Kind::Loss, "--site bergen", true),
+        (Kind::Taps, "--site oslo", true),
+        (Kind::Gaps, "--site bergen", true),
+        (Kind::Asymmetry, "--site bergen", true),
+        (Kind::Loss, "--site bergen --by link", true),
+        (Kind::Loss, "--site bergen --from 2027-01-15T08:02", true),
+        (Kind::Loss, "--site bergen --from 2027-01-15T08:03", false),
+        (Kind::Loss, "--site oslo --to 2027-01-15T08:02", false),
+        (Kind::Loss, "--site bergen --by site", false),
+        (Kind::Loss, "--site bergen --by minute", false),
+        (Kind::Loss, "--site bodo", false),
+        (Kind::Loss, "", false),
+    ] {
+        let error = report(&fixture.sink, kind, &options(line)).await.err().map(|error| error.to_string());
+        assert_eq!(error.is_some(), is_refused, "{line}: {error:?}");
+        assert!(error.is_none_or(|error| error.contains("tap moved") && error.contains("08:02")));
+    }
 }

@@ -1,0 +1,39 @@
+//! Finds a tap that joined or left a site. Its row holds what it saw at both, so the site cannot select it.
+
+use std::collections::BTreeMap;
+
+use crosstap_export::layout::MINUTE_US;
+use crosstap_export::summary::Summary;
+
+use crate::ReportError;
+use crate::text::Value;
+
+/// Give it the minutes in order, from the one before the range.
+#[derive(Default)]
+pub struct Moves {
+    /// Whether each tap was at the site when it was last named.
+    was_there: BTreeMap<String, bool>,
+    latest: Option<(String, u64)>,
+}
+
+impl Moves {
+    pub fn add(&mut self, site: &str, minute: u64, summary: &Summary) {
+        for (&tap, &own) in &summary.sites {
+            let (tap, own) = (summary.names.get(tap).unwrap_or_default(), summary.names.get(own));
+            let is_there = own == Some(site);
+            if self.was_there.insert(tap.to_owned(), is_there) == Some(!is_there) {
+                self.latest = Some((tap.to_owned(), minute));
+            }
+        }
+    }
+
+    pub fn check(self) -> Result<(), ReportError> {
+        self.latest.map_or(Ok(()), |(tap, minute)| {
+            let time = Value::Time((minute * MINUTE_US) as i64).for_table();
+            Err(ReportError::MovedTap(format!(
+                "tap {tap} changed its site by the minute {time}, so --site cannot select its rows; \
+                 ask for a range before or after that minute, or use --by site, total or minute"
+            )))
+        })
+    }
+}
