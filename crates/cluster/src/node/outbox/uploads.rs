@@ -31,6 +31,8 @@ pub(super) struct Uploads {
     resume_at: SteadyTime,
     succeeded: RecentMax,
     failed: RecentMax,
+    /// Until when a successful upload stands for the present, and how long it took. It does for as long again.
+    slowest: (SteadyTime, u64),
 }
 
 impl Uploads {
@@ -46,15 +48,18 @@ impl Uploads {
         wanted_us.min(MAX_ALLOWANCE_US + bytes * SLOWEST_US_PER_BYTE)
     }
 
-    /// How long to leave a file to its first holder. If this node's uploads are slow, that one's may be too.
+    /// How long to leave a file to its first holder. While this node's uploads are slow, that one's may be too.
     pub fn head_start_us(&self, now: SteadyTime) -> u64 {
-        HEAD_START_US.max(MARGIN * self.succeeded.get(now))
+        let (until, duration_us) = self.slowest;
+        HEAD_START_US.max(if now < until { MARGIN * duration_us } else { 0 })
     }
 
     pub fn handle_end(&mut self, now: SteadyTime, began_at: SteadyTime, bytes: u64, durable: bool) {
         if durable {
             self.window_bytes += bytes.min((MAX_AT_ONCE as u64 * bytes).saturating_sub(self.window_bytes));
-            self.succeeded.add(now, now - began_at);
+            let duration_us = now - began_at;
+            self.succeeded.add(now, duration_us);
+            self.slowest = self.slowest.max((now + duration_us, duration_us));
         } else {
             (self.window_bytes, self.resume_at) = (self.window_bytes / 2, now + RETRY_US);
             self.failed.add(now, now - began_at);
@@ -113,7 +118,8 @@ mod tests {
         let limits = |second: u64| {
             (uploads.allowance_us(START + second * SECOND, 0), uploads.head_start_us(START + second * SECOND))
         };
-        assert_eq!([limits(119), limits(120)], [(20 * SECOND, 20 * SECOND), (0, HEAD_START_US)]);
+        assert_eq!([limits(63), limits(120)], [(20 * SECOND, 20 * SECOND), (0, HEAD_START_US)]);
+        assert_eq!([limits(64), limits(119)], [(20 * SECOND, HEAD_START_US); 2], "the sink is fast again");
     }
 
     #[test]
