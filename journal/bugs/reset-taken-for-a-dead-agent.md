@@ -10,7 +10,7 @@ and 97% of the records were partial. A proxy that restarted did the same. Droppi
 **Fix.** Losing no packet comes before giving up soon, so only an end that the agent's host must have made counts (`node/src/tap_link.rs`):
 
 - TLS's closing message, which a stopping agent sends and nothing on the way can forge; or
-- a close without a reset, on a link that comes from the port that the agent says it used. A proxy uses a port of its own.
+- a close without a reset, on a link that [no proxy has made](proxy-that-keeps-ports.md).
 
 A dying process resets the links on which it has a message unread. So one link that it closed vouches for those (`controller/tap_monitor.rs`).
 
@@ -22,12 +22,12 @@ A dying process resets the links on which it has a message unread. So one link t
 | SIGTERM behind a proxy | | 3.5 s |
 | SIGKILL behind a proxy | | 24.9 s |
 
-**What cannot be told apart.** A dead agent is waited for up to `max-lag` if it was killed behind a proxy or a NAT that changes ports, or if its host reset every link.
-That is likelier with few nodes, and with an agent that is starved or has much memory to free. A proxy that keeps the source port, and closes all links, is still taken for a death.
+**What cannot be told apart.** A dead agent is waited for up to `max-lag` if it was killed behind a proxy, or if its host reset every link.
+That is likelier with few nodes, and with an agent that is starved or has much memory to free.
 
 **Not done.** A second link to each node, on which the node never writes, would always end without a reset. It would double the number of links.
 
-**Cost.** Those longer waits, and one more message on each new link. The wait does occur: of five kills of an agent in the fault test, on saturated cores, one was waited out
+**Cost.** Those longer waits. The wait does occur: of five kills of an agent in the fault test, on saturated cores, one was waited out
 (`tap-then-leader-die-sooner`, 1 of 3 runs). No record was late, the worst took 28.3 s, and 35,811 were also marked `tap_behind`. We did not trace that run; presumably no surviving node had seen a close.
 
 **Tests.** `only_the_orderly_close_of_a_direct_link_is_put_down_to_the_agents_host`, `a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag` and

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_net::{Link, Reader, Retry, Session, Target, Writer};
-use crosstap_protocol::messages::{self, ToNode};
+use crosstap_protocol::messages;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -72,7 +72,7 @@ impl Session for NodeSession {
             state.buffer.handle_connected(node);
             state.buffer.nodes()[node].name.clone()
         };
-        let (port, resetter) = (link.local_port(), link.resetter());
+        let resetter = link.resetter();
         let ((reader, writer), heard) = (link.split(), Notify::new());
         let handle_heard = || {
             heard.notify_one();
@@ -82,7 +82,7 @@ impl Session for NodeSession {
         };
         let error = tokio::select! {
             Err(error) = receive(shared, node, reader, transit_us, handle_heard) => error,
-            Err(error) = transmit(shared, node, writer, port, &heard) => error,
+            Err(error) = transmit(shared, node, writer, &heard) => error,
         };
         // A node that still hears this agent would take a close for its death.
         if let Err(error) = resetter.and_then(|reset| reset()) {
@@ -129,10 +129,8 @@ async fn transmit(
     shared: &Shared,
     node: usize,
     mut writer: Writer,
-    port: io::Result<u16>,
     heard: &Notify,
 ) -> io::Result<()> {
-    writer.send(&ToNode::Origin { port: port? }.encode()).await?;
     let mut pushed = shared.pushed.subscribe();
     loop {
         match shared.poll_transmit(node) {

@@ -8,6 +8,7 @@
 
 mod admin;
 mod client;
+mod direct;
 mod link;
 mod outdated;
 mod pool;

@@ -13,12 +13,9 @@ pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 pub struct Link(pub(crate) Box<Stream>);
 
 impl Link {
-    pub fn local_port(&self) -> io::Result<u16> {
-        Ok(self.0.get_ref().0.local_addr()?.port())
-    }
-
-    pub fn peer_port(&self) -> io::Result<u16> {
-        Ok(self.0.get_ref().0.peer_addr()?.port())
+    /// For an accepted link: whether its TCP connection ends at the peer's own host, and not at a proxy.
+    pub fn is_direct(&self) -> bool {
+        crate::direct::is_direct(self.0.get_ref().0)
     }
 
     /// Until the returned function is called or dropped, the socket stays open. Calling it makes the link end with a

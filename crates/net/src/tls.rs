@@ -1,6 +1,7 @@
 //! The handshake: TLS 1.3 with a certificate on both sides, then the server's one-byte yes or no.
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +21,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{Link, Service, outdated};
+use crate::{Link, Service, direct, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
@@ -141,7 +142,7 @@ async fn dial(address: &str) -> io::Result<TcpStream> {
     let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
     let mut attempts = FuturesUnordered::new();
     loop {
-        attempts.push(timeout(ATTEMPT_TIMEOUT, TcpStream::connect(&addresses[..])));
+        attempts.push(timeout(ATTEMPT_TIMEOUT, connect_to_any(&addresses)));
         let mut pause = pin!(sleep(ATTEMPT_INTERVAL));
         loop {
             tokio::select! {
@@ -153,6 +154,17 @@ async fn dial(address: &str) -> io::Result<TcpStream> {
             }
         }
     }
+}
+
+async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let mut outcome = Err(io::Error::new(ErrorKind::InvalidInput, "its name has no address"));
+    for &address in addresses {
+        outcome = direct::connect(address).await;
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    outcome
 }
 
 fn tune(socket: TcpStream) -> io::Result<TcpStream> {

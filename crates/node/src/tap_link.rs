@@ -44,9 +44,8 @@ pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
         tracing::debug!(tap = name, "turned a link away: too many wait for a welcome");
         return Ok(());
     };
-    let peer_port = link.peer_port()?;
+    let is_direct = link.is_direct();
     let (mut reader, writer) = link.split();
-    let mut origin_port = peer_port;
     let (outbound, messages) = mpsc::channel(TAP_BACKLOG);
     node.send(Event::TapOpened { link: id, name: name.into(), outbound });
     let standing = watch::Sender::new(Standing::Unknown);
@@ -60,11 +59,11 @@ pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
         }
     };
     let (is_drained, result) = tokio::select! {
-        result = read(name, id, &mut reader, &mut origin_port, standing.subscribe(), node) => (result.is_ok(), result),
+        result = read(name, id, &mut reader, standing.subscribe(), node) => (result.is_ok(), result),
         result = write(writer, messages, &standing) => (false, result),
         () = expire => (false, Ok(())),
     };
-    let by_agent = reader.is_finished() || is_closed_by_host(is_drained, &result, origin_port == peer_port);
+    let by_agent = reader.is_finished() || is_closed_by_host(is_drained, &result, is_direct);
     node.input(Input::TapClosed { link: id, by_agent });
     result
 }
@@ -80,7 +79,6 @@ async fn read(
     name: &str,
     id: LinkId,
     reader: &mut Reader,
-    origin_port: &mut u16,
     mut standing: watch::Receiver<Standing>,
     node: &Handle,
 ) -> anyhow::Result<()> {
@@ -93,10 +91,7 @@ async fn read(
             frame = reader.recv(STRANGER_FRAME_BYTES) => frame.context("before its welcome")?,
         };
         let Some(frame) = frame else { return Ok(()) };
-        match ToNode::decode(&frame)? {
-            ToNode::Origin { port } => *origin_port = port,
-            message => node.input(Input::FromTap { link: id, message }),
-        }
+        node.input(Input::FromTap { link: id, message: ToNode::decode(&frame)? });
         frames += 1;
         if frames > UNPACED_FRAMES {
             sleep(STRANGER_PACE).await;

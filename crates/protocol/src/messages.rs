@@ -28,10 +28,6 @@ pub enum ToNode {
     Hello(Hello),
     Heartbeat(Heartbeat),
     Data(Data),
-    /// The port from which the agent has opened this link. A node that sees another knows of a proxy in between.
-    Origin {
-        port: u16,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -310,7 +306,7 @@ impl ToNode {
             postcard::take_from_bytes(frame)?;
         let mut lengths = lengths.into_iter();
         let latest_us = match &mut message {
-            ToNode::Hello(_) | ToNode::Origin { .. } => 0,
+            ToNode::Hello(_) => 0,
             ToNode::Heartbeat(beat) => beat.watermark_us.max(beat.end.map_or(0, |end| end.until_us)),
             ToNode::Data(data) => {
                 for part in &mut data.parts {

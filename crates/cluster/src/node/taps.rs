@@ -30,7 +30,7 @@ impl Node {
                     self.shards.route(cx, tap, incarnation, data);
                 }
             }
-            (ToNode::Origin { .. }, _) | (_, None) => {}
+            (_, None) => {}
         }
     }
 

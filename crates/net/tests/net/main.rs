@@ -2,6 +2,7 @@
 
 mod admin;
 mod client;
+mod direct;
 
 use std::io::{self, ErrorKind};
 

@@ -323,7 +323,7 @@ fn worst_lag_s(delivers_every: u64, analyses_every: u64, breaks_every: u64) -> u
             match message {
                 ToNode::Data(data) => on_link.push_back(data.step_start_us / SECOND),
                 ToNode::Heartbeat(beat) => watermark_us = beat.watermark_us,
-                ToNode::Hello(_) | ToNode::Origin { .. } => {}
+                ToNode::Hello(_) => {}
             }
         }
         worst_us = worst_us.max(to_us - watermark_us);
@@ -470,7 +470,7 @@ fn lags_in_parts_s(window: u64, slice_ms: u64, one_way_ms: u64) -> (u64, u64) {
                     to_node.push_back((free_ms + one_way_ms, data.parts.len() as u64));
                 }
                 ToNode::Heartbeat(beat) => watermark_us = beat.watermark_us,
-                ToNode::Hello(_) | ToNode::Origin { .. } => {}
+                ToNode::Hello(_) => {}
             }
         }
     }
