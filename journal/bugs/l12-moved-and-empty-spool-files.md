@@ -15,6 +15,6 @@ One file for each write would make tens of thousands a day. A file's access time
 opened. If that happens during a write, the entry is taken back and goes to a new file. A new file is hidden until it has its first entry.
 
 **Cost.** Two `stat` calls for each write, and one inotify queue for each process. Without one, each write makes a file. A copy that begins during a write may hold that entry too, or
-part of it. `analyze` counts it once, and names a torn one. A reader on another host, as over NFS, is not seen.
+part of it. `analyze` counts it once, and names a torn one. Readers on other hosts needed [a further fix](spool-read-over-nfs.md).
 
 **Tests.** `packets_that_come_while_a_file_is_moved_…`, `an_entry_that_a_reader_may_have_missed_…`, `a_file_that_was_removed_moved_or_emptied_is_not_written_again` and `a_write_that_fails_leaves_no_empty_file_and_no_torn_entry` in `crates/agent`.

@@ -125,12 +125,7 @@ async fn receive(
 }
 
 /// Asks for a message only when the last one has left, so that a slow node's backlog stays in the buffer.
-async fn transmit(
-    shared: &Shared,
-    node: usize,
-    mut writer: Writer,
-    heard: &Notify,
-) -> io::Result<()> {
+async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Notify) -> io::Result<()> {
     let mut pushed = shared.pushed.subscribe();
     loop {
         match shared.poll_transmit(node) {

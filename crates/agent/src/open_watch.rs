@@ -10,6 +10,11 @@ use parking_lot::Mutex;
 use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
 use rustix::io::Errno;
 
+/// inotify hears only of this host's readers. So it is trusted only on these file systems, which no other host
+/// mounts: ext2 to ext4, XFS, Btrfs, ZFS, F2FS, bcachefs, tmpfs and overlayfs.
+const LOCAL_FILE_SYSTEMS: [u32; 8] =
+    [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e, 0x0102_1994, 0x794c_7630];
+
 /// A user gets few inotify queues, so all of a process's taps share one.
 static QUEUE: Mutex<Option<Queue>> = Mutex::new(None);
 
@@ -23,6 +28,9 @@ pub struct OpenWatch(i32);
 
 impl OpenWatch {
     pub fn new(path: &Path) -> io::Result<OpenWatch> {
+        if !LOCAL_FILE_SYSTEMS.contains(&(rustix::fs::statfs(path)?.f_type as u32)) {
+            return Err(io::Error::other("other hosts may share its file system"));
+        }
         match &mut *QUEUE.lock() {
             Some(queue) => queue.watch(path),
             empty => {
@@ -54,7 +62,8 @@ impl OpenWatch {
 
 impl Queue {
     fn watch(&mut self, path: &Path) -> io::Result<OpenWatch> {
-        let id = inotify::add_watch(&self.fd, path, WatchFlags::OPEN)?;
+        // This host's own NFS server reports its reads, but not always an open.
+        let id = inotify::add_watch(&self.fd, path, WatchFlags::OPEN | WatchFlags::ACCESS)?;
         self.unopened.insert(id);
         Ok(OpenWatch(id))
     }
@@ -66,5 +75,28 @@ impl Drop for OpenWatch {
             unopened.remove(&self.0);
             _ = inotify::remove_watch(fd, self.0);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+
+    use super::*;
+
+    /// The kernel's NFS server may read a file without an open that inotify reports.
+    #[test]
+    fn a_reader_is_noticed_though_its_open_was_not() {
+        let mut file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "packets").unwrap();
+        let watch = OpenWatch::new(file.path()).unwrap();
+        assert!(watch.is_unopened());
+        file.read_exact(&mut [0]).unwrap();
+        assert!(!watch.is_unopened());
+    }
+
+    #[test]
+    fn a_file_system_that_is_not_known_to_be_this_hosts_alone_is_not_watched() {
+        assert!(OpenWatch::new(Path::new("/proc/version")).is_err());
     }
 }

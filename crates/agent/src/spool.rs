@@ -131,8 +131,8 @@ impl Spool {
     fn append(&mut self, kind: Kind, batch: &Batch) -> anyhow::Result<()> {
         self.open.retain(|_, file| file.is_untouched());
         let bytes = batch.slices.iter().map(|slice| slice.bytes.len() as u64).sum();
-        if self.room_bytes < bytes || !self.open.contains_key(&kind) {
-            prepare(&self.dir)?;
+        prepare(&self.dir)?;
+        if self.room_bytes < bytes {
             self.room_bytes = self.limit_bytes.saturating_sub(self.used_bytes()?);
             anyhow::ensure!(self.room_bytes >= bytes, "the spool has reached --spool-size");
         }
