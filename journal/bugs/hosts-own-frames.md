@@ -16,12 +16,16 @@ Ending a gap only at the next TCP packet would be simpler, but every drained lin
 fail on bundles and switches, whose control frames come from other addresses than their traffic. Protocols alone would put gaps into ordinary captures
 of a host whose TCP pauses while its UDP goes on.
 
+That left a mirror that is tunnelled to the host's own address, as the fixer also found: the last TCP frame then has the addresses of the host and its router.
+So if that frame came in a tunnel, its addresses vouch for nothing, and frames in a tunnel always count. Beside ERSPAN, TZSP and Juniper's mirror nothing else does, not even spanning tree.
+
 ## Cost
-In a file or a pipe, a busy link that is drained and then carries only those kinds is a gap until its traffic is back.
+In a file or a pipe, a busy link that is drained and then carries only those kinds is a gap until its traffic is back. So is one whose last TCP was tunnelled, and that then carries only
+plain ICMP and UDP. The outer headers of one frame in each run are read twice, and of every frame that is not plain. That was not timed.
 
 ## What cannot be known
-If the mirror comes in a tunnel to the host's own address, the host's frames have the addresses of the mirror's, as in a capture of its own traffic.
+VXLAN or GRE may bring a mirror or be the mirrored link's traffic, so routers' protocols beside them count. So does the host's own TCP.
 Link types without addresses go by the protocol alone. pcapng's flag for the direction is not read.
 
 ## Tests
-`gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…` and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.
+`gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…`, `gaps::what_a_host_says_beside_the_tunnel_…` (which failed on the old code) and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.

@@ -1,19 +1,46 @@
 //! Frames that a capturing host may have sent itself, on a port that only listens.
 
+use crate::ip::protocol;
 use crate::layer::{Layer, Rest};
 use crate::tag::{ether_type, is_vlan};
-use crate::{Frame, link, link_type};
+use crate::{Frame, link, link_type, tunnel};
 
-/// The Ethernet addresses of a frame that held TCP, and so of two stations on the mirrored link.
+/// What a frame that held TCP says of the mirrored link.
 #[derive(Clone, Copy, Default)]
-pub struct Stations([[u8; 6]; 2]);
+pub struct Stations {
+    /// Its Ethernet addresses. If it came in a tunnel, they may be those of the capturing host and its router.
+    addresses: [[u8; 6]; 2],
+    wrapping: Option<Wrapping>,
+}
+
+/// The kind of tunnel that a frame's outermost IP packet is.
+#[derive(Clone, Copy)]
+enum Wrapping {
+    /// It may bring the mirror, or be traffic on the mirrored link.
+    Tunnel,
+    /// A tunnel that is made for mirrors.
+    Mirror,
+}
+
+impl Wrapping {
+    /// Looks behind VLAN tags, but behind no label.
+    fn of(link_type: u16, data: &[u8]) -> Option<Wrapping> {
+        let (mut layer, mut rest) = link::first(link_type, Rest::new(data, None)).ok()?;
+        while layer == Layer::Ethernet || matches!(layer, Layer::Typed(kind) if is_vlan(kind)) {
+            (layer, rest) = layer.enter(rest).ok()?;
+        }
+        let datagram = layer.datagram(rest)?.ok().filter(|datagram| datagram.protocol != protocol::TCP)?;
+        tunnel::enter(&datagram).ok()?;
+        Some(if tunnel::is_for_mirrors(&datagram) { Wrapping::Mirror } else { Wrapping::Tunnel })
+    }
+}
 
 impl Stations {
-    /// Takes an Ethernet frame's bytes.
-    #[inline(always)]
-    pub fn note(&mut self, data: &[u8]) {
+    /// Takes a frame's bytes, unless there are none.
+    #[inline]
+    pub fn note(&mut self, link_type: u16, data: &[u8]) {
         if let Some(&addresses) = data.as_chunks().0.first_chunk() {
-            self.0 = addresses;
+            *self = Stations { addresses, wrapping: Wrapping::of(link_type, data) };
         }
     }
 }
@@ -21,16 +48,25 @@ impl Stations {
 impl Frame<'_> {
     /// For a frame without TCP. Linux's own link types tell the direction. Ethernet does not, so there it goes by
     /// what any host sends on an interface that is merely up. Its programs may send any other ICMP or UDP, but not from
-    /// the address of one of the `stations`.
+    /// the address of one of the `stations`. A mirror that is tunnelled to the host shares its port with all that the host
+    /// says and is told.
     pub fn may_be_hosts_own(&self, stations: &Stations) -> bool {
         const OUTGOING: u8 = 4;
-        let is_strangers = self.link_type == link_type::ETHERNET
-            && stations.0.iter().all(|address| self.data.get(6..12) != Some(address));
-        match self.link_type {
-            link_type::LINUX_SLL => self.data.get(1) == Some(&OUTGOING),
-            link_type::LINUX_SLL2 => self.data.get(10) == Some(&OUTGOING),
-            other => link::first(other, Rest::of(self.data, self.wire_len))
-                .is_ok_and(|(layer, rest)| is_usual(layer, rest, is_strangers)),
+        let is_usual = |is_strangers| {
+            link::first(self.link_type, Rest::of(self.data, self.wire_len))
+                .is_ok_and(|(layer, rest)| is_usual(layer, rest, is_strangers))
+        };
+        match (stations.wrapping, self.link_type) {
+            (_, link_type::LINUX_SLL) if self.data.get(1) == Some(&OUTGOING) => true,
+            (_, link_type::LINUX_SLL2) if self.data.get(10) == Some(&OUTGOING) => true,
+            (Some(_), _) if Wrapping::of(self.link_type, self.data).is_some() => false,
+            (Some(Wrapping::Mirror), _) => true,
+            (Some(Wrapping::Tunnel), _) => is_usual(true),
+            (None, link_type::LINUX_SLL | link_type::LINUX_SLL2) => false,
+            (None, link_type::ETHERNET) => {
+                is_usual(stations.addresses.iter().all(|address| self.data.get(6..12) != Some(address)))
+            }
+            (None, _) => is_usual(false),
         }
     }
 }

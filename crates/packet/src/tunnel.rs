@@ -25,6 +25,19 @@ mod port {
     pub const ACI_VXLAN: u16 = 48879;
 }
 
+const ERSPAN_I_OR_II: u16 = 0x88be;
+const ERSPAN_III: u16 = 0x22eb;
+
+/// Whether a datagram's tunnel is one that only mirrors use.
+pub(crate) fn is_for_mirrors(datagram: &Datagram<'_>) -> bool {
+    datagram.payload.peek::<4>().is_ok_and(|header| {
+        matches!(
+            (datagram.protocol, be16(header, 2)),
+            (protocol::GRE, ERSPAN_I_OR_II | ERSPAN_III) | (protocol::UDP, port::TZSP | port::JUNIPER_MIRROR)
+        )
+    })
+}
+
 /// Steps over the tunnel header that a datagram's payload starts with, if its ends are believed.
 #[inline(always)]
 pub(crate) fn enter<'a>(datagram: &Datagram<'a>) -> Next<'a> {
@@ -101,8 +114,6 @@ fn gre(rest: Rest<'_>) -> Next<'_> {
     const KEY: u8 = 0x20;
     const SEQUENCE: u8 = 0x10;
     const ACKNOWLEDGMENT: u8 = 0x80;
-    const ERSPAN_I_OR_II: u16 = 0x88be;
-    const ERSPAN_III: u16 = 0x22eb;
     const WCCP: u16 = 0x883e;
 
     let header = rest.peek::<4>()?;

@@ -3,7 +3,7 @@
 use std::num::NonZeroU16;
 use std::ops::Range;
 
-use crosstap_packet::{Frame, Marks, Parsed, Parser, Skip, SkipCounts, Stations, parse_plain};
+use crosstap_packet::{Frame, Marks, Parsed, Parser, Skip, SkipCounts, Stations, link_type, parse_plain};
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
@@ -57,7 +57,7 @@ impl Intake {
             return false;
         }
         self.counters.packets += 1;
-        self.stations.note(frame.data);
+        self.stations.note(frame.link_type, frame.data);
         if restamped {
             self.counters.restamped += 1;
             packet.brief.add_marks(Marks::RESTAMPED);
@@ -186,7 +186,7 @@ impl<C: Cutter> Feed<C> {
                 }
                 last_us = frame.time_us;
             };
-            self.intake.stations.note(last_packet);
+            self.intake.stations.note(link_type::ETHERNET, last_packet);
             let left = free.len() + usize::from(place.is_some());
             let taken = places.len() - left;
             if last_us > first_us {

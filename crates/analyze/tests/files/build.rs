@@ -20,7 +20,7 @@ pub const RULES: Rules =
 pub struct Frame {
     pub time_us: i64,
     pub is_clients: bool,
-    wire_len: u32,
+    pub wire_len: u32,
     pub data: Vec<u8>,
 }
 

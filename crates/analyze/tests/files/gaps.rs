@@ -436,6 +436,52 @@ fn udp_shows_that_a_mirror_works_only_from_a_station_that_carried_tcp_or_between
     }
 }
 
+/// A frame from the station whose address ends in `source`, with an IPv4 packet of this protocol.
+fn over_ip(source: u8, protocol: u8, payload: &[u8]) -> Vec<u8> {
+    let ethernet = [2, 0, 0, 0, 0, 3 - source, 2, 0, 0, 0, 0, source, 8, 0];
+    let ip = [0x45, 0, 0, 0, 0, 0, 0, 0, 64, protocol, 0, 0, 10, 9, 9, source, 10, 9, 9, 3 - source];
+    let mut frame = [&ethernet[..], &ip, payload].concat();
+    frame[16..18].copy_from_slice(&(20 + payload.len() as u16).to_be_bytes());
+    frame
+}
+
+#[test]
+fn what_a_host_says_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mirrors_gap() {
+    let frames = downloads(1000, 10_000, 20);
+    let (router, host) = (1, 2);
+    let udp = |source, port: u16, payload: &[u8]| {
+        let header = [9999, port, 8 + payload.len() as u16, 0].map(u16::to_be_bytes).concat();
+        over_ip(source, 17, &[&header[..], payload].concat())
+    };
+    let vxlan = |inner: &[u8]| udp(router, 4789, &[&[8, 0, 0, 0, 0, 0, 1, 0][..], inner].concat());
+    let erspan = |inner: &[u8]| over_ip(router, 47, &[&[0, 0, 0x88, 0xbe][..], inner].concat());
+    let is_dark = |wrap: &dyn Fn(&[u8]) -> Vec<u8>, other: Vec<u8>| {
+        let frame =
+            |time_us, data: Vec<u8>| Frame { time_us, is_clients: true, wire_len: data.len() as u32, data };
+        let wrapped = |seconds| {
+            let whole = |inner: &Frame| {
+                let mut data = inner.data.clone();
+                data.resize(inner.wire_len as usize, 0);
+                frame(inner.time_us, wrap(&data))
+            };
+            Vec::from_iter(during(&frames, seconds).iter().map(whole))
+        };
+        let others = (5..9).map(|second| frame(START_US + second * SECOND, other.clone())).collect();
+        let file = pcap(&[wrapped(0..4), others, wrapped(9..11)].concat());
+        let records = Folder::of(&[("file", file)]).run("file").records;
+        assert!(records.len() > 100);
+        records.iter().any(|record| !record.missing_taps.is_empty())
+    };
+    let bfd = udp(router, 3784, &[0; 24]);
+    for wrap in [&vxlan as &dyn Fn(&[u8]) -> Vec<u8>, &erspan] {
+        assert!(is_dark(wrap, udp(host, 123, &[0; 48])), "the host's NTP passes for the mirror");
+        assert!(is_dark(wrap, over_ip(router, 1, &[0; 28])), "the answer to its ping does");
+        assert!(!is_dark(wrap, wrap(&bfd)), "the mirrored link is only drained");
+    }
+    assert!(is_dark(&erspan, bfd.clone()), "the host's own link passes for the mirrored one");
+    assert!(!is_dark(&vxlan, bfd), "a link that carried VXLAN is only drained");
+}
+
 #[test]
 fn a_file_that_is_cut_before_its_first_frame_ends_is_a_gap_in_its_place() {
     let (a, b) = split(&downloads(30, 10 * SECOND, 1));
