@@ -16,17 +16,20 @@ Busy is enough, since a mirror may fail while its agent is down. The agent hears
 | | survives | does not survive |
 |---|---|---|
 | `.TAP.busy` in the spool directory | a crash, and restarts of the host and of all nodes | a new host, or `--spool-size 0` |
-| `Welcome`, from any node whose last heartbeat of the tap said dark | a new host, and a failover | a restart of every node while no agent runs |
+| `Welcome`, from any node whose last heartbeat of the tap said dark | a new host, a failover, and restarts of all nodes | the loss of every node's disk |
+
+At first the nodes knew it only in memory, so an agent that moved while all of them restarted forgot the darkness, as the fixer found. Each now keeps it in `DATA/dark-taps`.
 
 The buffer marks the gap, not the capture, because batches are made before the first `Welcome` and sent only after it.
 
 A gap until the first frame after every takeover would need no memory. But restarting the agent of an idle link would then make every
-record in the cluster partial. A field in the cluster state would replace both ways, but change a stored format.
+record in the cluster partial. A field in the cluster state would replace both ways, but change a stored format. To assume darkness whenever nobody remembers would make
+standby links `missing` after every upgrade.
 
 ## Cost
 `Welcome` has one more field. A busy link that falls wholly silent while its agent is down is `missing` until its next frame of any kind.
-If an agent loses its spool directory and all nodes are restarted before it is back, the darkness is still forgotten.
+A node writes one small file whenever a tap goes dark or comes back.
 
 ## Tests
 `a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame` in `crates/protocol`, and `live::a_mirror_stays_dark_through_restarts_…` in `crates/cli`.
-`live::a_mirror_stays_dark_if_its_agent_moves_…` is expected to fail.
+`live::a_mirror_stays_dark_if_its_agent_moves_…` failed on the old code.

@@ -1,5 +1,7 @@
 //! Feeds the node's logic and carries out what it asks for.
 
+mod dark_taps;
+
 use std::collections::HashMap;
 use std::fs;
 use std::path::PathBuf;
@@ -18,6 +20,7 @@ use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
+use self::dark_taps::DarkTapsFile;
 use crate::copies::Peers;
 use crate::handle::Event;
 use crate::listener::Services;
@@ -44,6 +47,8 @@ pub struct Driver {
 impl Driver {
     /// Runs until the node is retired.
     pub async fn run(mut self, held: Vec<Input>, mut events: mpsc::UnboundedReceiver<Event>) {
+        let mut dark_taps = DarkTapsFile::open(&self.data_dir);
+        self.node.recall_dark_taps(dark_taps.kept.clone());
         held.into_iter().for_each(|input| self.handle(input));
         let (mut states, mut leaders) = (self.services.consensus.state(), self.services.consensus.leader());
         let mut voters = self.services.consensus.voters();
@@ -59,6 +64,7 @@ impl Driver {
                     let sample = self.clock.sample(crosstap_clock::now());
                     self.handle(Input::Clock(sample));
                     self.handle(Input::Tick);
+                    dark_taps.keep(self.node.dark_taps(), &self.services.disk);
                 }
                 Ok(()) = states.changed() => {
                     let cluster = states.borrow_and_update().0.current();

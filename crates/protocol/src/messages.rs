@@ -3,6 +3,8 @@
 //! Each travels as one frame in postcard encoding, which a data message's slices follow as they are. The TLS
 //! handshake settles the protocol's version.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use crosstap_packet::{SkipCounts, TapId};
 use serde::de::DeserializeOwned;
@@ -55,6 +57,9 @@ pub struct Heartbeat {
     pub is_dark: bool,
     pub clock: Option<ClockSample>,
 }
+
+/// The taps whose last heartbeat said that they were dark, each with the incarnation that sent it.
+pub type DarkTaps = BTreeMap<TapId, u32>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FeedEnd {

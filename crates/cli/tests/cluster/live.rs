@@ -129,8 +129,13 @@ fn start(rig: &mut Rig, spool: &str) -> (Job, ChildStdin, TapState) {
     start_pipe(rig, spool, &PCAP_HEADER.map(u32::to_le_bytes).concat())
 }
 
-/// Leaves the tap dark, and its node restarted. Only `spool` remembers.
+/// Leaves the tap dark, and its node restarted. Both `spool` and the node remember.
 fn rig_after_darkness() -> Rig {
+    rig_after_darkness_and(|_| {})
+}
+
+/// `meanwhile` gets the node's file of dark taps while the node is down.
+fn rig_after_darkness_and(meanwhile: fn(&std::path::Path)) -> Rig {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     let is = |state| move |status: &Status| status.taps[0].state == state;
     let (mut first, mut pipe, _) = start(&mut rig, "spool");
@@ -138,14 +143,18 @@ fn rig_after_darkness() -> Rig {
     rig.cluster.wait_for("miss the tap", LIMIT, is(TapState::Missing)).unwrap();
     first.terminate();
     first.succeeds();
+    let data_dir = rig.cluster.config.dir.join("data").read_dir().unwrap().next().unwrap().unwrap().path();
+    let file = data_dir.join("dark-taps");
+    rig.cluster.wait_for("note the darkness", LIMIT, |_| file.exists()).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
+    meanwhile(&file);
     rig.cluster.nodes[0].start().unwrap();
     rig
 }
 
 #[test]
 fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
-    let mut rig = rig_after_darkness();
+    let mut rig = rig_after_darkness_and(|file| std::fs::write(file, "damaged").unwrap());
     let is = |state| move |status: &Status| status.taps[0].state == state;
     let (mut second, _pipe, state) = start(&mut rig, "spool");
     assert_eq!(state, TapState::Missing, "the agent's host remembers");
@@ -160,9 +169,7 @@ fn becomes_live(rig: &mut Rig) -> bool {
     rig.cluster.wait_for("see the tap", LIMIT, |status| status.taps[0].state == TapState::Live).is_ok()
 }
 
-/// An open bug: see journal/bugs/darkness-and-restarts.md.
 #[test]
-#[should_panic(expected = "the darkness is forgotten")]
 fn a_mirror_stays_dark_if_its_agent_moves_while_all_nodes_restart() {
     let mut rig = rig_after_darkness();
     let _agent = start(&mut rig, "elsewhere");

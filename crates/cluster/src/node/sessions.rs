@@ -12,7 +12,7 @@ use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::{ShardId, is_replay};
 use crosstap_protocol::messages::{
-    Credit, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap,
+    Credit, DarkTaps, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap,
 };
 use crosstap_timing::{LEADER_FIRST_US, RETRY_US, SteadyTime};
 
@@ -22,8 +22,7 @@ const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
 #[derive(Default)]
 pub(super) struct TapSessions {
     sessions: BTreeMap<LinkId, TapSession>,
-    /// The taps whose last heartbeat said that they were dark, each with the incarnation that sent it.
-    dark: BTreeMap<TapId, u32>,
+    pub dark: DarkTaps,
     /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
     max_lag_us: u64,
@@ -64,7 +63,7 @@ struct Review<'a> {
     shards: &'a Shards,
     grant: Grant<'a>,
     leads: bool,
-    dark: &'a BTreeMap<TapId, u32>,
+    dark: &'a DarkTaps,
     nodes: &'a [NodeAddress],
     max_lag_us: u64,
     /// Whether either of those has changed.

@@ -1,11 +1,20 @@
 //! Passes each message from a tap to the parts of the node that need it.
 
-use crosstap_protocol::messages::ToNode;
+use crosstap_protocol::messages::{DarkTaps, ToNode};
 
 use super::sessions::RegisteredFeed;
 use super::{LinkId, Node};
 
 impl Node {
+    /// The driver keeps these for the node's next process.
+    pub fn dark_taps(&self) -> &DarkTaps {
+        &self.sessions.dark
+    }
+
+    pub fn recall_dark_taps(&mut self, dark: DarkTaps) {
+        self.sessions.dark = dark;
+    }
+
     pub(super) fn handle_tap(&mut self, link: LinkId, message: ToNode) {
         let (credit, cx) = (self.credits.grant(&self.progress).credit(), &mut self.cx);
         if let ToNode::Heartbeat(beat) = &message
