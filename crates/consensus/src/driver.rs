@@ -11,9 +11,9 @@ use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::boot::{Boot, Founding, VoteGate};
+use crate::boot::{Boot, Founding, LastTenure, VoteGate};
 use crate::machine::StateMachine;
-use crate::rpc::{Dialer, Network, Seat};
+use crate::rpc::{Dialer, Network};
 use crate::store::Store;
 use crate::types::{Name, Raft};
 use crate::{Error, Machine, Peer, Readiness, membership};
@@ -36,7 +36,7 @@ pub struct Local<M: Machine> {
     pub store: Store,
     pub dialer: Arc<Dialer>,
     pub gate: VoteGate,
-    pub seat: Seat,
+    pub last_tenure: LastTenure,
     pub founding: Founding,
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
@@ -47,13 +47,20 @@ pub struct Local<M: Machine> {
 }
 
 impl<M: Machine> Local<M> {
-    pub fn new(name: Name, store: Store, tls: Tls, seeds: Vec<Peer>, founding: Founding) -> Self {
+    pub fn new(
+        name: Name,
+        store: Store,
+        tls: Tls,
+        seeds: Vec<Peer>,
+        founding: Founding,
+        last_tenure: LastTenure,
+    ) -> Self {
         Self {
             dialer: Arc::new(Dialer::new(&name, tls, store.clone(), seeds)),
             name,
             store,
             gate: VoteGate::default(),
-            seat: Seat::default(),
+            last_tenure,
             founding,
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
@@ -147,6 +154,10 @@ impl<M: Machine> Driver<M> {
         tokio::select! {
             never = catch_up => match never {},
             error = follow_leader(local, raft) => Err(error),
+            () = local.dialer.seats.ousted() => Err(Error::failed(format!(
+                "another process has started as node {}, and has taken this one's place",
+                local.name
+            ))),
         }
     }
 }

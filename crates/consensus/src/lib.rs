@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use crate::boot::Founding;
+use crate::boot::LastTenure;
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
@@ -72,9 +73,21 @@ pub struct Options<M> {
 pub enum Readiness {
     /// It takes no part yet, for the reason given in words for the operator.
     Waiting(String),
+    /// It leaves its name to another process, and does not even answer for it.
+    Aside(String),
     CatchingUp,
     /// It may vote, and its state holds every command that was committed before it started.
     Ready,
+}
+
+impl Readiness {
+    /// Why the node takes no part yet.
+    pub fn obstacle(&self) -> Option<&str> {
+        match self {
+            Self::Waiting(reason) | Self::Aside(reason) => Some(reason),
+            Self::CatchingUp | Self::Ready => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -111,13 +124,14 @@ impl<M: Machine> Consensus<M> {
     /// Loads the log and starts the replica, without waiting for any peer.
     pub async fn start(options: Options<M>) -> Result<Self, Error> {
         let Options { dir, name, tls, seeds, genesis, founding, force_vote } = options;
+        let last_tenure = LastTenure(dir.join("tenure"));
         let load = tokio::task::spawn_blocking(move || {
             let store = Store::open(&dir)?;
             let machine = StateMachine::restore(store.clone(), genesis)?;
             std::io::Result::Ok((store, machine))
         });
         let (store, machine) = load.await.map_err(Error::failed)?.map_err(Error::failed)?;
-        let local = Arc::new(Local::new(name.as_str().into(), store, tls, seeds, founding));
+        let local = Arc::new(Local::new(name.as_str().into(), store, tls, seeds, founding, last_tenure));
         let state = machine.subscribe();
         let (stop, stopped) = watch::channel(());
         let (ended, end) = watch::channel(None);

@@ -38,6 +38,11 @@ impl<M: Machine> Consensus<M> {
     pub async fn released(&self) {
         Boot::new(&self.local, false).await_release().await;
     }
+
+    /// Resolves once this node has been taken out of the group, even if its own state will never say so.
+    pub async fn removed(&self) {
+        Boot::new(&self.local, false).await_removal().await;
+    }
 }
 
 pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>>) -> Infallible {
@@ -115,7 +120,7 @@ fn next_change(
     let moved: BTreeMap<_, _> =
         moved.map(|(name, address)| (name.clone(), Address::clone(address))).collect();
     if !moved.is_empty() {
-        // This is safe for voters too: the certificate, not the address, says who answers.
+        // This is safe for voters too: the seat, not the address, says which process counts.
         return Some(ChangeMembers::SetNodes(moved));
     }
 

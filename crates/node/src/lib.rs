@@ -150,13 +150,17 @@ async fn join_and_serve(
     let (name, tls) = (&options.name, services.tls.clone());
     let mut peers = Peers::new(tls.clone());
     let consensus = services.consensus.clone();
-    let held = joining::await_log(name, consensus.readiness(), consensus.state(), &mut events).await;
+    let no_member = || anyhow::anyhow!("node {name} is not a member, or is retired");
+    let held = tokio::select! {
+        held = joining::await_log(name, consensus.readiness(), consensus.state(), &mut events) => held,
+        () = consensus.removed() => return Err(no_member()),
+    };
     let cluster = services.consensus.state().borrow().0.current();
     settings::check_file(&options.config, &cluster)?;
     let Some(me) = cluster.node_named(name) else {
         drop(events);
         consensus.released().await;
-        anyhow::bail!("node {name} is not a member, or is retired");
+        return Err(no_member());
     };
     sink.join(&cluster, &mut peers).await?;
 
@@ -190,10 +194,10 @@ async fn join_and_serve(
         taps: Default::default(),
     };
     tokio::select! {
-        () = driver.run(held, events) => {}
+        () = driver.run(held, events) => consensus.released().await,
+        () = consensus.removed() => {}
         error = foreign => return Err(error?),
     }
-    consensus.released().await;
     tracing::info!("node {name} is retired");
     Ok(())
 }

@@ -59,7 +59,7 @@ impl Source {
     async fn status(&self) -> Result<Status, String> {
         let readiness = self.readiness.borrow().clone();
         match readiness {
-            Readiness::Waiting(reason) => Err(reason),
+            Readiness::Waiting(reason) | Readiness::Aside(reason) => Err(reason),
             Readiness::CatchingUp => Err("it is catching up with the cluster's log".into()),
             Readiness::Ready => (tokio::time::timeout(STATUS_TIMEOUT, self.node.status()).await.ok())
                 .flatten()

@@ -1,5 +1,6 @@
 //! What a node does before it takes part in Raft: it asks its peers until the rule gives it a floor.
 
+mod claim;
 mod founding;
 #[cfg(test)]
 mod model;
@@ -14,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::storage::RaftStateMachine;
 
+pub use self::claim::LastTenure;
 pub use self::founding::Founding;
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
@@ -29,6 +31,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Waiting is usual for a moment, while the other nodes start. After this it is worth a warning.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
+const REMOVAL_CHECK: Duration = Duration::from_secs(2);
 
 /// Limits whom this node may vote for, until its own log has reached its floor.
 #[derive(Default)]
@@ -82,6 +85,7 @@ pub fn report<M: Machine>(local: &Local<M>) -> Report {
     let image = local.store.image();
     Report {
         cluster: image.cluster(),
+        tenure: local.dialer.seats.own(),
         vote: image.vote.clone(),
         last_log: image.last_held(),
         committed: image.last_committed(),
@@ -96,6 +100,10 @@ pub struct Boot<'a, M: Machine> {
     local: &'a Local<M>,
     force_vote: bool,
     began: Instant,
+    /// The voters that have answered since this process took its seat, and when the last of them first did.
+    told: (BTreeSet<Name>, Instant),
+    /// The group has left this process's address.
+    is_replaced: bool,
     rounds: usize,
     /// The peers that spoke another version of the protocol when they were last asked.
     other_release: BTreeSet<Name>,
@@ -106,7 +114,17 @@ pub struct Boot<'a, M: Machine> {
 impl<'a, M: Machine> Boot<'a, M> {
     pub fn new(local: &'a Local<M>, force_vote: bool) -> Self {
         let (began, other_release) = (Instant::now(), BTreeSet::new());
-        Self { local, force_vote, began, rounds: 0, other_release, can_be_succeeded: false }
+        let told = (BTreeSet::new(), began);
+        Self {
+            local,
+            force_vote,
+            began,
+            told,
+            is_replaced: false,
+            rounds: 0,
+            other_release,
+            can_be_succeeded: false,
+        }
     }
 
     /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
@@ -114,21 +132,36 @@ impl<'a, M: Machine> Boot<'a, M> {
         let local = self.local;
         let mut warned = None;
         let floor = loop {
+            let seats = &local.dialer.seats;
+            if seats.is_ousted() {
+                seats.leave();
+            }
+            let is_seated = seats.own().is_some();
             let poll = self.poll().await;
             self.can_be_succeeded = poll.can_be_succeeded();
-            let reason = match self.judge(&poll) {
-                Ok(floor) => break floor,
-                Err(Obstacle::NoCluster) if self.may_found(&poll) => match (local.founding.prepare)().await {
-                    Ok(()) => break self.found(&poll, machine).await?,
-                    Err(reason) => reason,
-                },
-                Err(obstacle) => self.explain(obstacle, &poll),
+            let verdict = match self.judge(&poll) {
+                Ok(floor) => Ok(Some(floor)),
+                Err(Obstacle::NoCluster) if self.may_found(&poll) => Ok(None),
+                Err(obstacle) => Err(self.explain(obstacle, &poll)),
             };
-            if self.began.elapsed() > QUIET_WAIT && warned.as_ref() != Some(&reason) {
-                tracing::warn!("waiting to join the cluster: {reason}");
-                warned = Some(reason.clone());
+            let standing = match verdict {
+                _ if !is_seated => match self.claim(&poll, verdict.err()).await {
+                    Some(standing) => standing,
+                    None => continue,
+                },
+                _ if seats.is_ousted() => Readiness::Waiting("another process starts under its name".into()),
+                Ok(Some(floor)) => break floor,
+                Ok(None) => match (local.founding.prepare)().await {
+                    Ok(()) => break self.found(&poll, machine).await?,
+                    Err(reason) => Readiness::Waiting(reason),
+                },
+                Err(reason) => Readiness::Waiting(reason),
+            };
+            if self.began.elapsed() > QUIET_WAIT && warned.as_ref() != Some(&standing) {
+                tracing::warn!("waiting to join the cluster: {}", standing.obstacle().unwrap_or_default());
+                warned = Some(standing.clone());
             }
-            local.set_standing(Readiness::Waiting(reason));
+            local.set_standing(standing);
             tokio::time::sleep((self.began.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
         };
 
@@ -140,6 +173,24 @@ impl<'a, M: Machine> Boot<'a, M> {
             local.store.write_durably(Record::Vote(Vote { committed: false, ..vote })).await?;
         }
         Ok(floor)
+    }
+
+    /// Takes the seat, or says why not. It is taken only when nothing else is in the way, since a process that cannot
+    /// hear the group cannot know whether it is wanted.
+    async fn claim(&mut self, poll: &Poll, obstacle: Option<String>) -> Option<Readiness> {
+        let local = self.local;
+        let replacement = claim::replacement(local, poll, self.is_replaced);
+        self.is_replaced |= replacement.is_some();
+        if let Some(standing) = replacement.map(Readiness::Aside).or(obstacle.map(Readiness::Waiting)) {
+            return Some(standing);
+        }
+        if let Some(reason) = claim::incumbent(local, poll).await {
+            return Some(Readiness::Aside(reason));
+        }
+        local.last_tenure.take_seat(local).await;
+        local.set_standing(Readiness::Waiting("the node has only just started".into()));
+        self.told = (BTreeSet::new(), Instant::now());
+        None
     }
 
     async fn found(&self, poll: &Poll, machine: &mut StateMachine<M>) -> io::Result<Floor> {
@@ -211,6 +262,22 @@ impl<'a, M: Machine> Boot<'a, M> {
         }
     }
 
+    /// Polls, while no leader is heard, until the group proves to have dropped this node. Nobody would send it that entry.
+    pub async fn await_removal(mut self) {
+        let local = self.local;
+        loop {
+            tokio::time::sleep(REMOVAL_CHECK).await;
+            let was_in =
+                || local.store.image().committed_groups().any(|group| group.get_node(&local.name).is_some());
+            if local.leader.borrow().is_none() && was_in() {
+                let poll = self.poll().await;
+                if poll.is_released() && poll.listed_address().is_none() {
+                    return;
+                }
+            }
+        }
+    }
+
     fn judge(&self, poll: &Poll) -> Result<Floor, Obstacle> {
         match poll.forced_floor() {
             Some(floor) if self.force_vote => Ok(floor),
@@ -226,12 +293,13 @@ impl<'a, M: Machine> Boot<'a, M> {
     async fn poll(&mut self) -> Poll {
         self.rounds += 1;
         let (local, own) = (self.local, report(self.local));
-        let own_cluster = own.cluster;
+        let (own_cluster, is_seated) = (own.cluster, own.tenure.is_some());
         let mut poll = Poll {
             me: local.name.clone(),
             reports: BTreeMap::from([(local.name.clone(), own)]),
             met_another_cluster: false,
-            after_quarantine: self.began.elapsed() >= QUARANTINE,
+            // A round before the seat is taken gives no floor.
+            after_quarantine: !is_seated || self.told.1.elapsed() >= QUARANTINE,
         };
         let mut asked = BTreeSet::new();
         let mut answers = FuturesUnordered::new();
@@ -258,6 +326,12 @@ impl<'a, M: Machine> Boot<'a, M> {
                         continue;
                     }
                     poll.reports.insert(name, *report);
+                    poll.reports.retain(|name, report| {
+                        *name == local.name || !local.dialer.seats.has_lost(name, report.tenure)
+                    });
+                    if is_seated && self.note_told(&poll) {
+                        poll.after_quarantine = false;
+                    }
                     if !self.decides_alone(&poll) && poll.floor().is_ok() {
                         return poll;
                     }
@@ -268,6 +342,19 @@ impl<'a, M: Machine> Boot<'a, M> {
                 None => return poll,
             }
         }
+    }
+
+    /// Whether a voter has only now heard of this process. Until then it could help a candidate that has the vote of the
+    /// process before, which may still run.
+    fn note_told(&mut self, poll: &Poll) -> bool {
+        let voters = poll.membership().into_iter().flat_map(|(group, _)| group.voter_ids());
+        let before = self.told.0.len();
+        self.told.0.extend(voters.filter(|name| poll.reports.contains_key(name)));
+        let is_news = self.told.0.len() > before;
+        if is_news {
+            self.told.1 = Instant::now();
+        }
+        is_news
     }
 
     /// A founder or a lone voter has no other voter to correct it, so it waits for every node's answer.

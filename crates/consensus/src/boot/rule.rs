@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::types::{ClusterId, LogId, Membership, Name, Vote};
+use crate::rpc::Tenure;
+use crate::types::{Address, ClusterId, LogId, Membership, Name, Vote};
 
 pub const CAMPAIGN_LIMIT: Duration = Duration::from_micros(crosstap_timing::CAMPAIGN_LIMIT_US);
 pub const QUARANTINE: Duration = Duration::from_micros(crosstap_timing::QUARANTINE_US);
@@ -19,6 +20,7 @@ pub const QUARANTINE: Duration = Duration::from_micros(crosstap_timing::QUARANTI
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     pub cluster: Option<ClusterId>,
+    pub tenure: Option<Tenure>,
     pub vote: Option<Vote>,
     pub last_log: Option<LogId>,
     pub committed: Option<LogId>,
@@ -65,7 +67,7 @@ pub struct Poll {
     pub reports: BTreeMap<Name, Report>,
     /// Whether a report was left out because it came from another cluster than this node's.
     pub met_another_cluster: bool,
-    /// Whether the round began after the [`QUARANTINE`].
+    /// Whether the round began a [`QUARANTINE`] after the voters that answered had heard of this process.
     pub after_quarantine: bool,
 }
 
@@ -166,9 +168,17 @@ impl Poll {
 
     /// Whether this node was the leader, and enough voters are running to elect another.
     pub fn can_be_succeeded(&self) -> bool {
-        let is_running = |name: &Name| self.is_running_peer(name);
-        self.highest_vote().is_some_and(|vote| vote.leader_id.node_id == self.me)
-            && self.membership().is_ok_and(|(membership, _)| is_quorum(membership, is_running))
+        self.highest_vote().is_some_and(|vote| vote.leader_id.node_id == self.me) && self.others_can_commit()
+    }
+
+    pub fn others_can_commit(&self) -> bool {
+        self.membership()
+            .is_ok_and(|(membership, _)| is_quorum(membership, |name| self.is_running_peer(name)))
+    }
+
+    /// Where the group has this node.
+    pub fn listed_address(&self) -> Option<&Address> {
+        self.membership().ok()?.0.get_node(&self.me)
     }
 
     pub fn highest_vote(&self) -> Option<&Vote> {

@@ -9,17 +9,19 @@ use crosstap_net::{Client, Pool, Reader, Service, Target, Tls, Writer};
 use crosstap_timing::{NEW_LINK_US, OLD_LINK_US, PROPOSAL_US, SECOND};
 use tokio::time::timeout;
 
-use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response};
+use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Seats, Word};
 use crate::Peer;
 use crate::backlog::SlowDisks;
 use crate::store::Store;
 use crate::types::{Address, Name, decode, encode};
 
 pub struct Dialer {
+    client: Client,
     pool: Pool,
     store: Store,
     pub seeds: Vec<Peer>,
     pub own_address: Option<Address>,
+    pub seats: Seats,
     pub slow_disks: SlowDisks,
     /// Where else than in the group peers may be: by the configuration, or as they have said themselves.
     others: Mutex<BTreeMap<Name, BTreeSet<Address>>>,
@@ -43,10 +45,11 @@ impl Request {
 impl Dialer {
     pub fn new(me: &Name, tls: Tls, store: Store, seeds: Vec<Peer>) -> Self {
         let own_address = seeds.iter().find(|seed| seed.name == me.as_str()).map(|seed| seed.address.clone());
-        let pool = Pool::new(Client::new(tls, Service::Raft));
+        let client = Client::new(tls, Service::Raft);
+        let (pool, seats) = (Pool::new(client.clone()), Seats::new(me.clone()));
         let others = seeds.iter().map(|seed| (seed.name.as_str().into(), [seed.address.clone()].into()));
         let others = Mutex::new(others.collect());
-        Self { pool, store, seeds, own_address, slow_disks: SlowDisks::default(), others }
+        Self { client, pool, store, seeds, own_address, seats, slow_disks: SlowDisks::default(), others }
     }
 
     /// A wrong address does no harm: the others are still tried, and the certificate says who answers.
@@ -62,11 +65,23 @@ impl Dialer {
     pub async fn call(&self, peer: &Name, address: &str, request: &Request) -> io::Result<Response> {
         let (old_link, in_all) = request.timeouts();
         let target = self.target(peer, address);
-        let call = self.pool.call(&target, old_link, |link| self.exchange(link, peer, address, request));
+        let call = self.pool.call(&target, old_link, |link| self.exchange(link, peer, request));
         let silent =
             |_| io::Error::new(ErrorKind::TimedOut, format!("node {peer} at {address} does not answer"));
         let answer = timeout(in_all, call).await.map_err(silent)??;
         answer.map_err(|refusal| io::Error::other(format!("node {peer} {refusal}")))
+    }
+
+    /// Whether a process that has the seat of `name` answers at this very address.
+    pub async fn is_seated_at(&self, name: &Name, address: &str) -> bool {
+        let ask = async {
+            let link = self.client.connect(&Target::new(name.as_str(), address)).await?;
+            self.exchange(link.split(), name, &Request::Report).await
+        };
+        // Every start waits this long where a host cannot call its own address. Elsewhere an incumbent is likelier.
+        let links = if self.own_address.as_deref() == Some(address) { 1 } else { 2 };
+        let answer = timeout(Duration::from_micros(links * NEW_LINK_US), ask).await;
+        matches!(answer, Ok(Ok((Ok(Response::Report(report)), _))) if report.tenure.is_some())
     }
 
     /// Tries the configured address beside the group's, so that a cluster can start after it has moved.
@@ -83,21 +98,22 @@ impl Dialer {
         &self,
         (mut reader, mut writer): (Reader, Writer),
         peer: &Name,
-        callee: &str,
         request: &Request,
     ) -> io::Result<(Answer, (Reader, Writer))> {
-        for callee in [Some(callee.to_owned()), None] {
-            let (cluster, address) = (self.store.image().cluster(), self.own_address.clone());
-            writer.send(&[encode(&Envelope { cluster, address, callee, request })?]).await?;
-            let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
-            match decode(&frame)? {
-                Ok(Response::Elsewhere) if super::seat::shuns_others(&self.store) => break,
-                Ok(Response::Elsewhere) => {}
-                answer => return Ok((answer, (reader, writer))),
-            }
+        let (cluster, seats) =
+            (self.store.image().cluster(), self.seats.tell(peer, request.tells_of_all_seats()));
+        let address = self.own_address.clone().filter(|_| seats.own.is_some());
+        writer.send(&[encode(&Envelope { cluster, address, seats, request })?]).await?;
+        let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
+        let (word, answer): (Word, Answer) = decode(&frame)?;
+        self.seats.hear(&word);
+        if matches!(answer, Ok(Response::Aside)) || self.seats.has_lost(peer, word.own) {
+            // Or it might win every race against the process that has the seat.
+            self.others().remove(peer);
+            return Err(io::Error::other(format!(
+                "a process answered that is not node {peer} any more, or not yet"
+            )));
         }
-        // Or it might win every race against the process that is meant.
-        self.others().remove(peer);
-        Err(io::Error::other(format!("a node {peer} answered that is not the one at {callee}")))
+        Ok((answer, (reader, writer)))
     }
 }

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::dialer::Dialer;
 pub use self::network::Network;
-pub use self::seat::Seat;
+use self::seat::Word;
+pub use self::seat::{Seats, Tenure};
 pub use self::server::serve;
 use crate::boot::Report;
 use crate::types::{Address, ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
@@ -24,10 +25,9 @@ const MAX_FRAME_BYTES: usize = 256 << 20;
 #[derive(Serialize, Deserialize)]
 pub struct Envelope<R> {
     cluster: Option<ClusterId>,
-    /// Where the caller can be reached, by its own configuration.
+    /// Where the caller can be reached, by its own configuration, once it has its seat.
     address: Option<Address>,
-    /// Where the caller's group has the node that is called, unless any process of that name will do.
-    callee: Option<Address>,
+    seats: Word,
     request: R,
 }
 
@@ -42,6 +42,13 @@ pub enum Request {
     Propose(Command),
 }
 
+impl Request {
+    /// A voter that missed a change of seat must hear of it before it can win an election.
+    fn tells_of_all_seats(&self) -> bool {
+        !matches!(self, Self::Append(_) | Self::Propose(_))
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Response {
     Report(Box<Report>),
@@ -53,12 +60,12 @@ pub enum Response {
     Snapshot(SnapshotResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     Committed,
-    /// This process is not the one at the address that was meant. See [`Seat`].
-    Elsewhere,
+    /// This process has lost its node's [seat](Seats), or leaves it to another.
+    Aside,
 }
 
-/// What goes back on the link: a response, or why there is none.
+/// A response, or why there is none.
 type Answer = Result<Response, String>;
 
 /// All that replicas send each other, apart from the commands and states inside.
-pub type RaftMessages = (Envelope<Request>, Answer);
+pub type RaftMessages = (Envelope<Request>, (Word, Answer));

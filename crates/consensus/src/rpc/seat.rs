@@ -1,44 +1,117 @@
-//! Keeps a process out of Raft once the group has given its name to one at another address.
+//! Which process has a node's name in Raft. Two processes with one vote could elect two leaders.
 //!
-//! A node that was replaced may only have hung. Callers also try the addresses in their files, and keep old links, so
-//! it would still be asked. Two processes with one vote can elect two leaders.
+//! A process takes the seat before it asks for its floor, with a [`Tenure`] above those before it. A peer that has heard
+//! of that counts nothing more from an earlier process. So for every peer that the floor rests on, the earlier process
+//! has died, which is all that the boot rule assumes. Addresses play no part in this.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::collections::BTreeMap;
 
-use crate::store::Store;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
 use crate::types::Name;
 
-#[derive(Default)]
-pub struct Seat {
-    /// The group has had this process's address. Until then it may have moved, and callers cannot know where to.
-    is_settled: AtomicBool,
-    has_warned: AtomicBool,
+/// One process's hold on a name. The higher one has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tenure {
+    pub number: u64,
+    /// Parts two processes that chose the same number.
+    nonce: u64,
 }
 
-impl Seat {
-    /// Whether this process, which is at `own`, may answer a call for its name at `callee`.
-    pub fn answers(&self, store: &Store, name: &Name, own: &str, callee: &str) -> bool {
-        let is_listed = |at: &str, if_committed: bool| {
-            store.image().membership().is_some_and(|(group, committed)| {
-                (committed || !if_committed) && group.get_node(name).is_some_and(|address| address == at)
-            })
-        };
-        let is_settled = self.is_settled.load(Ordering::Relaxed) || is_listed(own, true);
-        self.is_settled.fetch_or(is_settled, Ordering::Relaxed);
-        // If it was there to take the entry with the new address, that was mistyped or is another name for its own.
-        let answers = callee == own || !is_settled || is_listed(callee, false);
-        if !answers && !self.has_warned.swap(true, Ordering::Relaxed) {
-            tracing::warn!(
-                "a peer has this node at {callee}, not {own}, so it may be left out. If that address is right, stop this \
-                 process, or restart it with the new file; if not, correct it with `admin add-node`"
-            );
+/// What every request and answer says of seats.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Word {
+    /// The sender's, once it has taken its seat.
+    pub own: Option<Tenure>,
+    latest: BTreeMap<Name, Tenure>,
+}
+
+pub struct Seats {
+    me: Name,
+    known: watch::Sender<Word>,
+}
+
+impl Seats {
+    pub fn new(me: Name) -> Self {
+        Self { me, known: watch::Sender::default() }
+    }
+
+    pub fn own(&self) -> Option<Tenure> {
+        self.known.borrow().own
+    }
+
+    /// Takes this node's seat, with at least this number.
+    pub fn take(&self, least: u64) -> Tenure {
+        let after = self.known.borrow().latest.get(&self.me).map_or(0, |last| last.number.saturating_add(1));
+        let tenure = Tenure { number: least.max(after), nonce: rand::random() };
+        self.known.send_modify(|known| known.own = Some(tenure));
+        self.note(&self.me, tenure);
+        tenure
+    }
+
+    /// Only a process that has yet to start Raft may do this, and then take the seat again.
+    pub fn leave(&self) {
+        self.known.send_modify(|known| known.own = None);
+    }
+
+    /// What to tell `peer`: of all seats, or only of its own and this one.
+    pub fn tell(&self, peer: &Name, of_all: bool) -> Word {
+        let known = self.known.borrow();
+        let told = known.latest.iter().filter(|(name, _)| of_all || [peer, &self.me].contains(name));
+        Word { own: known.own, latest: told.map(|(name, tenure)| (name.clone(), *tenure)).collect() }
+    }
+
+    pub fn hear(&self, word: &Word) {
+        word.latest.iter().for_each(|(name, tenure)| self.note(name, *tenure));
+    }
+
+    fn note(&self, name: &Name, tenure: Tenure) {
+        self.known.send_if_modified(|known| {
+            let is_news = known.latest.get(name) < Some(&tenure);
+            if is_news {
+                known.latest.insert(name.clone(), tenure);
+            }
+            is_news
+        });
+    }
+
+    /// Whether a later process has taken the seat from this one of `name`. One that has had no seat takes no part in Raft.
+    pub fn has_lost(&self, name: &Name, tenure: Option<Tenure>) -> bool {
+        tenure.is_some_and(|tenure| self.known.borrow().latest.get(name) > Some(&tenure))
+    }
+
+    pub fn is_ousted(&self) -> bool {
+        self.has_lost(&self.me, self.own())
+    }
+
+    pub async fn ousted(&self) {
+        let mut changes = self.known.subscribe();
+        while !self.is_ousted() {
+            changes.changed().await.expect("the sender is borrowed");
         }
-        answers
     }
 }
 
-/// Whether a caller with this log must do without a process that is [elsewhere](super::Response::Elsewhere). A new
-/// address that is not committed may need that process's vote. Two voters cannot form two majorities.
-pub fn shuns_others(store: &Store) -> bool {
-    store.image().membership().is_some_and(|(group, committed)| committed && group.voter_ids().count() > 2)
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_process_outranks_one_whose_clock_was_ahead_and_a_third_node_passes_that_on() {
+        let [old, new, witness, absent] = ["n0", "n0", "n1", "n2"].map(|name| Seats::new(name.into()));
+        let tell = |from: &Seats, to: &Seats| to.hear(&from.tell(&to.me, true));
+        let first = old.take(1000);
+        tell(&old, &witness);
+        tell(&witness, &new);
+        let second = new.take(5);
+        tell(&new, &witness);
+        tell(&old, &absent);
+        assert!(!absent.has_lost(&old.me, Some(first)) && !old.is_ousted());
+        tell(&witness, &absent);
+        tell(&old, &absent);
+        assert!(absent.has_lost(&old.me, Some(first)) && !absent.has_lost(&new.me, Some(second)));
+        old.hear(&absent.tell(&old.me, false));
+        assert!(old.is_ousted() && !new.is_ousted());
+    }
 }

@@ -4,17 +4,17 @@ use std::io;
 
 use crosstap_net::Link;
 
-use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response};
+use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Word};
 use crate::driver::Local;
-use crate::types::{LogId, Snapshot, decode, encode};
-use crate::{Error, Machine, boot};
+use crate::types::{LogId, Name, Snapshot, decode, encode};
+use crate::{Error, Machine, Readiness, boot};
 
 pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: Link) -> io::Result<()> {
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_FRAME_BYTES).await? {
         let answer = tokio::select! {
             biased;
-            answer = answer(local, caller, decode(&frame)?) => answer,
+            answer = answer_if_seated(local, caller.into(), decode(&frame)?) => answer,
             // The caller has given up, or has broken the rule of one request at a time.
             _ = reader.recv(0) => break,
         };
@@ -24,24 +24,47 @@ pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: Link) -> io
 }
 
 /// A refusal completes the sentence "node NAME ...".
-async fn answer<M: Machine>(local: &Local<M>, caller: &str, envelope: Envelope<Request>) -> Answer {
-    let Envelope { cluster, address, callee, request } = envelope;
-    let own_cluster = local.store.image().cluster();
-    // It takes a leader to change an address in the group, and electing one may take the voter that has moved.
-    if let Some(address) = address.filter(|_| cluster == own_cluster && local.leader.borrow().is_none()) {
-        local.dialer.also_call(caller.into(), address);
+async fn answer_if_seated<M: Machine>(
+    local: &Local<M>,
+    caller: Name,
+    envelope: Envelope<Request>,
+) -> (Word, Answer) {
+    let Envelope { cluster, address, seats: word, request } = envelope;
+    let (own_cluster, seats) = (local.store.image().cluster(), &local.dialer.seats);
+    if cluster.zip(own_cluster).is_some_and(|(theirs, own)| theirs != own) {
+        let answer = match request {
+            Request::Report => answer(local, request).await,
+            _ => Err("belongs to another cluster that was founded with the same credentials".into()),
+        };
+        return (Word::default(), answer);
     }
-    let raft = match local.raft.get() {
-        _ if cluster.zip(own_cluster).is_some_and(|(theirs, own)| theirs != own) => {
-            Err("belongs to another cluster that was founded with the same credentials")
+    seats.hear(&word);
+    let refusal = || {
+        if seats.is_ousted() || matches!(*local.readiness.borrow(), Readiness::Aside(_)) {
+            return Some(Ok(Response::Aside));
         }
-        raft => raft.ok_or("is still starting"),
+        seats.has_lost(&caller, word.own).then(|| Err("knows a later process of this node's name".into()))
     };
-    let mut addresses = local.dialer.own_address.iter().zip(&callee);
-    let is_meant = addresses.all(|(own, callee)| local.seat.answers(&local.store, &local.name, own, callee));
+    let of_all = request.tells_of_all_seats();
+    let answer = match refusal() {
+        Some(refusal) => refusal,
+        None => {
+            // It takes a leader to change an address in the group, and electing one may take the voter that has moved.
+            if let Some(address) = address.filter(|_| local.leader.borrow().is_none()) {
+                local.dialer.also_call(caller.clone(), address);
+            }
+            let answer = answer(local, request).await;
+            // The caller's successor may have got a report meanwhile that lacks what this answer would promise.
+            refusal().unwrap_or(answer)
+        }
+    };
+    (seats.tell(&caller, of_all), answer)
+}
+
+async fn answer<M: Machine>(local: &Local<M>, request: Request) -> Answer {
+    let raft = local.raft.get().ok_or("is still starting");
     Ok(match request {
         Request::Report => Response::Report(Box::new(boot::report(local))),
-        _ if !is_meant && raft.is_ok() => Response::Elsewhere,
         Request::Append(request) => {
             let raft = raft?;
             check_history(

@@ -81,6 +81,16 @@ impl Image {
         self.committed.clone().max(self.snapshot_log_id())
     }
 
+    /// The committed memberships that the log still has.
+    pub fn committed_groups(&self) -> impl Iterator<Item = &Membership> {
+        let committed = self.entries.values().filter(|entry| Some(&entry.log_id) <= self.committed.as_ref());
+        let in_entries = committed.filter_map(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => Some(membership),
+            _ => None,
+        });
+        in_entries.chain(self.snapshot.iter().map(|(meta, _)| meta.last_membership.membership()))
+    }
+
     /// The latest membership, and whether it is known to be committed.
     pub fn membership(&self) -> Option<(Membership, bool)> {
         let (meta, _) = self.snapshot.as_ref()?;

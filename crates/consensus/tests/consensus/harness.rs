@@ -155,6 +155,15 @@ impl Cluster {
         cluster
     }
 
+    /// Configures another machine with the node's name and credentials, at an address of its own, and gives its number.
+    pub fn add_twin(&mut self, node: usize) -> usize {
+        let (twin, tls) = (self.nodes.len(), self.nodes[node].tls.clone());
+        self.nodes.push(Node { tls, running: Running::default(), runtime: None, listener: None });
+        self.peers.push(self.peers[node].clone());
+        self.change_address(twin);
+        twin
+    }
+
     /// Gives the node a new port. The port outlives the node, and hangs up on callers while the node is down.
     pub fn change_address(&mut self, node: usize) {
         let listener = self.network.block_on(TcpListener::bind("127.0.0.1:0")).unwrap();
@@ -193,7 +202,7 @@ impl Cluster {
             .unwrap();
         let options = Options {
             dir: self.dir(node),
-            name: name(node),
+            name: self.peers[node].name.clone(),
             tls: self.nodes[node].tls.clone(),
             seeds: self.seeds.clone(),
             founding: Default::default(),

@@ -6,6 +6,7 @@ mod founding;
 mod harness;
 mod membership;
 mod random;
+mod twins;
 
 use std::time::Duration;
 

@@ -94,7 +94,6 @@ fn a_voter_that_was_replaced_at_another_address_makes_no_majority() {
 }
 
 #[test]
-#[should_panic(expected = "two processes have one vote")]
 fn nor_does_a_replaced_voter_that_knew_of_the_new_address() {
     assert!(!replaced_voter_counts(true), "two processes have one vote");
 }
@@ -120,9 +119,7 @@ fn replaced_voter_counts(knew_of_it: bool) -> bool {
     cluster.start([2]);
     wait_until("it has booted", || !matches!(cluster.readiness(2), Readiness::Waiting(_)));
     cluster.kill([1]);
-    // An election may come first, so a busy machine gets more tries where a commit is expected.
-    let tries = if knew_of_it { 12 } else { 1 };
-    (0..tries).any(|_| cluster.join(cluster.propose(0, Command::Add(u64::MAX, Default::default()))).is_ok())
+    cluster.join(cluster.propose(0, Command::Add(u64::MAX, Default::default()))).is_ok()
 }
 
 #[test]
@@ -166,6 +163,26 @@ fn a_cluster_that_moved_while_it_was_down_starts_from_its_configuration() {
     cluster.start(0..3);
     cluster.add(1);
     cluster.converge(0..3);
+}
+
+#[test]
+fn a_node_that_was_removed_while_it_was_cut_off_finds_out() {
+    let mut cluster = Cluster::running(3, 1);
+    let (leader, followers) = cluster.roles(3);
+    let removals = [followers[0], 3, followers[1]].map(|node| {
+        let consensus = cluster.node(node);
+        cluster.spawn(node, async move { consensus.removed().await })
+    });
+    cluster.isolate(&[followers[0], 3]);
+    set_peers(&cluster, leader, &[leader, followers[1]], &[]);
+    // Until it has dropped them, the leader would send them the entry once it could.
+    std::thread::sleep(crate::LONG_ENOUGH);
+    cluster.heal();
+    let [voter, learner, stayer] = removals;
+    cluster.join(voter);
+    cluster.join(learner);
+    cluster.add(followers[1]);
+    assert!(!stayer.is_finished());
 }
 
 #[test]
