@@ -141,6 +141,19 @@ mod tests {
         assert!(claim(dir, OTHER, || None).await.is_err());
     }
 
+    /// An open bug: see journal/bugs/l6-*.md. A node whose sink is on S3 remembers none.
+    #[tokio::test]
+    #[should_panic(expected = "another cluster's directory was taken")]
+    async fn an_earlier_releases_directory_shows_its_owner_without_connections_or_a_marker() {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        lock(dir).unwrap();
+        fs::create_dir(dir.join("raft")).unwrap();
+        fs::write(dir.join("raft/raft.log"), "").unwrap();
+        claim(dir, OWN, || None).await.unwrap();
+        assert!(claim(dir, OTHER, || None).await.is_err(), "another cluster's directory was taken");
+    }
+
     #[tokio::test]
     async fn a_sink_with_two_markers_gives_a_directory_to_neither_and_its_connections_outrank_the_sink() {
         let (dir, sink) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());

@@ -17,6 +17,10 @@ const SINK_TIMEOUT: Duration = Duration::from_secs(10);
 /// It is no marker, since it may lie in a bare mount point. Nodes would write there whenever the mount is away.
 const SEEN_BY_INIT: &str = ".crosstap.init";
 
+/// Begins the name of a file beside the sink, which says that the founder took a directory that `init` had not seen.
+/// One that `init` has seen is then the mount point under it.
+const TOOK_ANOTHER: &str = ".mounted";
+
 #[derive(Clone)]
 pub struct NewSink {
     pub address: String,
@@ -35,12 +39,22 @@ impl NewSink {
 
     async fn check_and_mark(&self) -> anyhow::Result<()> {
         let NewSink { address, marker, data_dir } = self.clone();
+        let mut receipt = None;
         if Sink::open_marked(&address, None)?.is_directory() {
             let path = std::path::absolute(&address)?;
+            let beside = path.with_file_name(format!("{TOOK_ANOTHER}{marker}"));
             let fstab = || fs::read_to_string("/etc/fstab").unwrap_or_default();
-            let is_bare = off_thread(move || may_be_unmounted(&path, &data_dir, &fstab())).await;
+            let look = off_thread(move || {
+                let is_bare = may_be_unmounted(&path, &data_dir, &fstab(), beside.exists())?;
+                io::Result::Ok((
+                    is_bare,
+                    (path.exists() && !path.join(SEEN_BY_INIT).exists()).then_some(beside),
+                ))
+            });
+            let is_bare;
+            (is_bare, receipt) = look.await.with_context(|| format!("cannot look at the sink {address}"))?;
             ensure!(
-                !is_bare.with_context(|| format!("cannot look at the sink {address}"))?,
+                !is_bare,
                 "the sink {address} may be unmounted; mount it, or if it is on this disk, create the empty file \
                  {address}/{marker}"
             );
@@ -57,6 +71,8 @@ impl NewSink {
         if sink.is_directory() && sink.get(&marker).await.is_err() {
             sink.put(&marker, Default::default()).await?;
             _ = sink.delete(SEEN_BY_INIT).await;
+            // The directory above is often not this user's to write.
+            _ = off_thread(move || receipt.map(|path| fs::File::create(path)?.sync_all())).await;
         }
         Ok(())
     }
@@ -92,8 +108,8 @@ fn is_listed(sink: &Path, fstab: &str) -> io::Result<bool> {
 }
 
 /// Whether the last directory that exists on the way to `sink` is empty, on one of this host's own file systems.
-/// One that `init` has seen passes, unless `fstab` lists it.
-fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str) -> io::Result<bool> {
+/// One that `init` has seen passes, unless `fstab` lists it or a founder [took another](TOOK_ANOTHER).
+fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str, took_another: bool) -> io::Result<bool> {
     let last = sink.ancestors().find(|path| path.exists()).unwrap_or(sink);
     let device = |path: &Path| path.metadata().map(|metadata| metadata.dev());
     let own = device(last)?;
@@ -103,7 +119,7 @@ fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str) -> io::Result<boo
         return Ok(false);
     }
     if names == [SEEN_BY_INIT] {
-        return is_listed(last, fstab);
+        return Ok(took_another || is_listed(last, fstab)?);
     }
     Ok(names.is_empty() && [device(Path::new("/"))?, device(data_dir)?].contains(&own))
 }
@@ -125,7 +141,7 @@ mod tests {
         let sink = seen_by_init(dir.path());
         let waits = |fstab: &str| {
             let fstab = fstab.replace("SINK", &format!(r"{}/the\040sink/", dir.path().display()));
-            may_be_unmounted(&sink, dir.path(), &fstab).unwrap()
+            may_be_unmounted(&sink, dir.path(), &fstab, false).unwrap()
         };
         assert!(!waits("/dev/sda1 / ext4 defaults 0 1\n #nas:/records SINK nfs defaults\n"));
         assert!(waits("\nnas:/records\tSINK nfs defaults 0 0\n"));
@@ -142,9 +158,8 @@ mod tests {
         assert!(!files.any(is_marker), "a bare mount point was marked");
     }
 
-    /// An open bug: see journal/bugs/l6-*.md. Renaming stands for mounting.
+    /// Renaming stands for mounting.
     #[tokio::test]
-    #[should_panic(expected = "a second cluster was founded under the mount point")]
     async fn a_mount_point_that_init_saw_bare_is_no_sink_once_the_mounted_one_has_been() {
         let dir = tempfile::tempdir().unwrap();
         let (sink, hidden) = (seen_by_init(dir.path()), dir.path().join("hidden"));
@@ -159,6 +174,44 @@ mod tests {
         fs::remove_dir_all(&sink).unwrap();
         fs::rename(&hidden, &sink).unwrap();
         assert!(new.check_and_mark().await.is_err(), "a second cluster was founded under the mount point");
+    }
+
+    /// An open bug: see journal/bugs/l6-*.md.
+    #[tokio::test]
+    #[should_panic(expected = "a second cluster was founded under the mount point")]
+    async fn nor_is_a_bare_mount_point_beside_which_nothing_can_be_written() {
+        let dir = tempfile::tempdir().unwrap();
+        let (sink, hidden) = (seen_by_init(dir.path()), dir.path().join("hidden"));
+        let new = new_sink(&sink);
+        // This stops root as well.
+        let beside = sink.with_file_name(format!("{TOOK_ANOTHER}{}", new.marker));
+        std::os::unix::fs::symlink("no/where", beside).unwrap();
+        fs::rename(&sink, &hidden).unwrap();
+        fs::create_dir_all(sink.join("lost+found")).unwrap();
+        new.check_and_mark().await.unwrap();
+        fs::remove_dir_all(&sink).unwrap();
+        fs::rename(&hidden, &sink).unwrap();
+        assert!(new.check_and_mark().await.is_err(), "a second cluster was founded under the mount point");
+    }
+
+    /// An open bug: see journal/bugs/second-cluster-after-marks-expire.md.
+    #[tokio::test]
+    #[should_panic(expected = "a second cluster was founded on the sink")]
+    async fn no_cluster_is_founded_where_the_marks_of_one_that_is_off_have_expired() {
+        let dir = tempfile::tempdir().unwrap();
+        let sink = seen_by_init(dir.path());
+        let (new, mark) = (new_sink(&sink), sink.join(crate::marker::mark_path("n1")));
+        new.check_and_mark().await.unwrap();
+        fs::create_dir(sink.join(layout::NODES)).unwrap();
+        fs::write(mark, "start 1").unwrap();
+        new.check_and_mark().await.unwrap_err();
+        fs::remove_dir_all(sink.join(layout::NODES)).unwrap();
+        assert!(new.check_and_mark().await.is_err(), "a second cluster was founded on the sink");
+    }
+
+    fn new_sink(sink: &Path) -> NewSink {
+        let (address, marker) = (sink.to_str().unwrap().into(), format!("{}1", layout::MARKER_PREFIX));
+        NewSink { address, marker, data_dir: sink.parent().unwrap().into() }
     }
 
     #[test]

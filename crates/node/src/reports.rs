@@ -1,4 +1,4 @@
-//! The `Control` service: every node's reports, sent one way to each voter.
+//! The `Control` service: every node's reports, sent one way to each voter, and to all nodes if shards may have stopped.
 
 use std::collections::HashMap;
 use std::io;
@@ -45,8 +45,13 @@ impl Reporter {
     pub fn send(&mut self, cluster: &ClusterState, me: NodeId, report: &Report) {
         let frame = messages::encode(report);
         let mut former = std::mem::take(&mut self.voters);
-        let voters =
-            cluster.nodes().filter(|(node, member)| member.spec.voter || self.acting_voters.contains(node));
+        // Every node's health goes by this. In an idle cluster, only the holders' reports show that a shard is lost.
+        let is_for_all = !report.unreadable_shards.is_empty()
+            || !report.undecodable_shards.is_empty()
+            || cluster.is_idle();
+        let voters = cluster
+            .nodes()
+            .filter(|(node, member)| is_for_all || member.spec.voter || self.acting_voters.contains(node));
         for (node, member) in voters.filter(|&(node, _)| node != me) {
             let voter = former.remove(&node).filter(|(spec, _)| *spec == member.spec).unwrap_or_else(|| {
                 let (sender, latest) = watch::channel(Bytes::new());

@@ -88,6 +88,25 @@ fn a_node_that_cannot_join_says_why_and_logs_json() {
 }
 
 #[test]
+fn a_node_without_a_vote_or_a_shard_fails_its_health_check_while_shards_are_stopped() {
+    let mut rig = Rig::start(4, &[] as &[&str], Duration::from_secs(18));
+    assert!(!rig.cluster.config.nodes[3].voter);
+    succeed(&mut rig.command("replay --generate demo,taps=2,pps=1k,duration=2s"));
+    rig.cluster.wait_until_finished().unwrap();
+    succeed(&mut rig.command("admin drain-node n4"));
+    for node in &mut rig.cluster.nodes[..3] {
+        node.kill().unwrap();
+        std::fs::remove_dir_all(rig.cluster.config.dir.join("data").join(&node.name).join("pieces")).unwrap();
+    }
+    rig.cluster.nodes[..3].iter_mut().for_each(|node| node.start().unwrap());
+    for node in [0, 3] {
+        assert!(
+            await_reply(&rig, node, "/health", "shards have stopped").contains("503 Service Unavailable")
+        );
+    }
+}
+
+#[test]
 fn a_tap_with_no_packet_counted_and_a_full_spool_shows_everywhere() {
     let mut rig = Rig::start(1, &["a"], Duration::from_secs(18));
     let mut tap = Job::start(

@@ -18,7 +18,6 @@ use crosstap_timing::SteadyTime;
 pub(crate) struct Census<'a> {
     cluster: &'a ClusterState,
     reports: BTreeMap<NodeId, &'a Report>,
-    /// Whether every tap has ended, so that no delta will be replaced.
     is_idle: bool,
 }
 
@@ -49,9 +48,7 @@ impl Arrivals {
 impl<'a> Census<'a> {
     pub fn new(cluster: &'a ClusterState, report_of: impl Fn(NodeId) -> Option<&'a Report>) -> Census<'a> {
         let reports = cluster.nodes().filter_map(|(node, _)| Some((node, report_of(node)?)));
-        let lowest_us = cluster.lowest_position_us();
-        let is_idle = !cluster.taps.is_empty() && cluster.taps.iter().all(|tap| tap.is_over(lowest_us));
-        Census { cluster, reports: reports.collect(), is_idle }
+        Census { cluster, reports: reports.collect(), is_idle: cluster.is_idle() }
     }
 
     /// The objects with fewer confirmed copies than they should have.

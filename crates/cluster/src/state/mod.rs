@@ -165,11 +165,15 @@ impl ClusterState {
         self.shards.iter().map(|shard| shard.position_us).max().unwrap_or(0)
     }
 
+    /// Whether every tap has ended, so that no delta will be replaced.
+    pub fn is_idle(&self) -> bool {
+        let lowest_us = self.lowest_position_us();
+        !self.taps.is_empty() && self.taps.iter().all(|tap| tap.is_over(lowest_us))
+    }
+
     /// Whether every tap has ended, and every connection's record has reached the sink.
     pub fn is_finished(&self) -> bool {
-        let lowest_us = self.lowest_position_us();
-        !self.taps.is_empty()
-            && self.taps.iter().all(|tap| tap.is_over(lowest_us))
+        self.is_idle()
             && self
                 .shards
                 .iter()
