@@ -57,6 +57,8 @@ a state that the node once had. Learners follow the rule too: an old disk cannot
 Where most voters are visibly empty or damaged, the rule could still produce a floor, and would silently drop what only
 they held. It waits for `--force-vote` instead.
 
+A process must also be the only one of its name. Its [tenure](bugs/replaced-voter-still-votes.md) sees to that.
+
 ## Founding
 The first voter by name founds the cluster when every configured voter says that it has none, and no other node that
 answers has one. The first state is a snapshot at index 0 with a random cluster id, so a second founding, if every voter

@@ -25,9 +25,17 @@ name, since a hung one stalled `init`. `init` warns after 10 s if the sink itsel
 If the mount is still away at the first start, and is not listed, the directory is exactly like one that was made for the records, and becomes the sink. Refusing both would stop every first start after
 `mkdir` and `init`. Nothing is lost then: the records are in that directory. Nodes on other hosts do not confirm it. A later mount hides the marker, so records wait in the outbox, and the warning says where the earlier ones lie.
 
-**Open.** An independent tester of the fixes found that `init`'s note stays under such a mount point. A lone node that later starts with an empty data directory while the mount is away founds a second cluster
-there, as in 0.3.0. Its records are hidden when the mount is back, but not lost. Listing the mount in `/etc/fstab`, or mounting before `init`, prevents it. No fix was tried: that start looks exactly like a first one,
-a note that expires would stop first starts that come late, and the configuration's directory may be read-only. Expected failure: `a_mount_point_that_init_saw_bare_…`.
+**`init`'s note stays under such a mount point,** as an independent tester of the fixes found. A lone node that later started with an empty data directory while the mount was away founded a second cluster
+there. Its records were hidden when the mount was back, but not lost. Now a founder that takes an existing directory without the note leaves a file beside it, and with that file there the note counts for nothing.
+`a_mount_point_that_init_saw_bare_…` was an expected failure, and passes unchanged.
+
+**Open: where the founder cannot write beside the sink,** or the mount point is further up. The first founding can then change only the data directory and the mounted file system, and both are away at the second.
+So the second start reads the same bytes as a first one after `mkdir` and `init`, which must found. A note that expires would stop first starts that come late. Listing the mount in `/etc/fstab`, or
+mounting before `init`, prevents it. Expected failure: `nor_is_a_bare_mount_point_beside_which_…`.
+
+**Open: an earlier release's directory with no connections, and a sink on S3.** Those releases stored one thing that depends on the credentials, the shard of each connection, and left no marker on S3.
+Without connections, two clusters of one configuration leave directories that nothing tells apart, and an upgrade must take its own. Such a directory has no connection to put in a wrong shard.
+Expected failure: `an_earlier_releases_directory_shows_its_owner_…`.
 
 **A cluster that was founded over another's pieces** by an earlier release, and had stored next to no connections since, was refused its directories. Its pieces look like the other cluster's,
 but its Raft log does not name them. After a misplaced connection the node now judges again, by the deltas that the log names. Without a sound log it still refuses.

@@ -10,7 +10,7 @@ One of two voters was restarted at a new address, as the manual says. In about h
 The voter that stayed knew only the old address. If its log was the longer one, only it could be elected, and it could not ask for the vote.
 
 ## Fix
-Each Raft request names the caller's address from its own file. A node that has no leader remembers it, and tries it beside the others. The
+Each Raft request names the caller's address from its own file, once the caller [has its name](replaced-voter-still-votes.md). A node that has no leader remembers it, and tries it beside the others. The
 certificate says who answers, so a wrong address does no harm. With a leader the address is not taken: `add-node` works then, and the
 moved node should not look well while agents and copies cannot reach it.
 

@@ -10,6 +10,6 @@ in a row", for as long as both ran.
 **Fix.** While one process reports, another's report with an older epoch is ignored. The epoch alone would not do, since a recovery from an older
 state lowers it.
 
-**Cost.** None measured. The old process runs until it is stopped. That it [still voted](replaced-voter-still-votes.md) was found later.
+**Cost.** None measured. That the old process [still voted](replaced-voter-still-votes.md) was found later, and it now exits.
 
 **Tests.** `a_replaced_process_that_wakes_is_no_restart_of_its_successor`, `a_lower_epoch_counts_after_a_recovery_from_an_older_state`.

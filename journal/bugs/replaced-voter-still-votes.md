@@ -3,29 +3,37 @@
 **Found by** an independent tester of the fixes.
 
 **How it showed.** A hung voter was replaced under its name at another address, and then woke. A cut put it and one voter on one side. Both sides
-elected a leader. Of 1,046,502 acknowledged packets 495,145 reached the sink, and 918 records came twice. 0.3.0 does the same.
+elected a leader. Of 1,046,502 acknowledged packets 495,145 reached the sink, and 918 records came twice. 0.3.0 does the same. With 0.4.0, `add-node` while
+the old process still led, and a later start of its host, cost 560,000 of 1.04 M.
 
-**Cause.** Callers try the address in their file beside the group's, so that a cluster can move. The old process had the same certificate, and had
-never restarted, so the boot rule did not hold it back.
+**Cause.** The [boot rule](../boot-rule.md) makes one process a safe successor of another, and assumes that the earlier one has died. Nothing made that so.
 
-**Fix.** Each call says at which address the caller's group has the node. A process whose own address the group has once had answers only calls for
-that address, and the caller then forgets its other addresses (`rpc/seat.rs`). One that has moved, and is not in the group there yet, answers all.
+**Fix** (`rpc/seat.rs`). A process takes a *tenure*, a number above every earlier one of its name, before it asks for its floor. Every request and answer carries it.
+- A peer that has heard of a tenure counts no request, answer or report of a lower one. It checks again before it answers, since the successor may have got its report meanwhile.
+  The floor rests on all other voters or a quorum of them, so the earlier process is left with no majority.
+- Polls and elections pass on all tenures, so a voter that restarts or was away learns them before it can act. The quarantine runs from when the last voter first answered.
+- A process that hears of a higher tenure of its own name exits.
 
-**Not covered.** A voter that is cut off before it hears of the new address still takes the old process for the node, and so does everybody until
-`add-node` is given, or if the old host starts on an empty disk with its old file. The old process also still answers a booting node's questions. So
-stop it.
+That needs no address, no `add-node` and no disk. But the process that starts last may be the unwanted one. So it leaves the name alone while another answers at the group's address, or
+if the group has left an address that its log still shows (`boot/claim.rs`). Where those two miss, the wrong process runs, and nothing is lost.
 
-**Cost.** A node whose own file keeps its old address is left out, and says so; the manual has always had it restarted with the new file.
-`a_voter_is_reached_at_its_new_address` did not, and now does. Each Raft request carries an address more.
+The number is the highest of the clock, the peers' latest plus one, and `DATA/raft/tenure` plus one.
 
-**Tests.** `a_voter_that_was_replaced_at_another_address_makes_no_majority`.
+**Failed attempts.**
+- 0.4.0 had each call name the address that it meant. Its first form refused a mistyped address the very vote that would correct it. Its second missed a process that had taken the
+  entry with the new address, one on an empty disk, and every voter that had not heard of the move. It is gone.
+- Taking a voter out of the group before it may move was not built. It needs a leader, which a cluster that has moved while off lacks, as does one of two voters. And it does nothing
+  against a twin that is started without `add-node`.
 
-**The first version could stop a cluster for good.** A tester of the fixes gave `add-node` a mistyped address, or another name for the same one. The
-running voter refused the very entry that needed its vote. Now a process that has itself taken the entry goes on answering, and a caller does without
-one only once the new address is committed and there are over two voters (`another_name_for_a_needed_voters_address_stops_nothing`). So an old process
-that runs and is reached while `add-node` is given is not shut out either.
+**Not covered.**
+- Two copies of the only voter that reach no common node. Each is a quorum.
+- A process that has not taken the name yet answers a booting voter's questions. If it is an old host, its disk counts as one that was rolled back.
+- If the clock has gone back, the disk is lost and all voters have restarted, a new process can get a lower number than one that hung through all that, or that a learner remembers.
+  It then exits once. The hung one is as a virtual machine that was rolled back with its memory.
+- The model check has one process for each voter. The argument above is reasoned and tested, not modelled.
 
-**Open.** The same tester gave `add-node` while the old process still led, against the manual's order, and later let its host start again. Its log had
-the new address, so it passed for a node that has moved back, and a cut cost 560,000 of 1.04 M acknowledged packets. The two look alike from inside.
-Refusing `add-node` while the old address answers would forbid giving a node another name for the same address.
-`nor_does_a_replaced_voter_that_knew_of_the_new_address` is expected to fail.
+**Cost.** A start takes a second round of questions and a call to the node's own address: up to 1.5 s if that is dropped, and 3 s after a move from a host that is silent. Each heartbeat
+carries two tenures. The wire changes, and the log does not. A node that is restarted with its former address stays out until `add-node`, even if the new one is another name for it.
+
+**Tests.** The four in `tests/consensus/twins.rs` were seen to fail first. `nor_does_a_replaced_voter_that_knew_of_the_new_address` was an expected failure, and passed unchanged. It
+now tries one commit, like its sibling, since twelve that fail take a minute. The tester's history kept all 5,025 records, none late.
