@@ -15,8 +15,12 @@ it in a lab capture and in generated traffic. That rule no longer applies after 
 **A fault of the fix.** Fresh captures had a direction whose 17 losses after the tap all counted as spurious. A D-SACK above a hole is parsed with the end of the SACK block that holds it,
 and all up to there was counted. Such a D-SACK counts one segment again, as at 0209a84, which is too few if the receiver merged several. Test: `a_dsack_above_a_hole_…`.
 
-**Open: mixed sizes.** Its fixer found that a block of short retransmissions counts too few, and so can one of many full ones, as the MSS is kept rounded up. The right count needs
-their boundaries, and the state has only their number and bytes. The error is less than the number of segments in such blocks.
+**Many full segments.** Its fixer found that 29 segments of 1,448 bytes counted as 28 if a short one had been resent too, as the MSS is kept rounded up. A block that is a whole number of segments
+of a size that the MSS allows now counts as that many. The accuracy gate shows no count that this spoils.
+
+**Open: mixed sizes.** A block of short retransmissions of several sizes counts too few. The right count needs their boundaries, and the state has only their number and bytes. Four of 100, 37, 260 and 80 bytes
+leave the same state as four of 397, 30, 30 and 20, and a block of 397 is three in one case and one in the other. Keeping the boundaries would change the stored format, and add memory to every direction that resends short segments.
+Dividing by the mean size would count one request as several in `a_dsack_among_mixed_sizes_…`. The error is less than the number of segments in such blocks.
 
 **A fix that was undone.** For a while `spurious_retransmissions` and `lost_after_tap` turned null if a block might hold more segments than it was counted for, with up to 100 retransmissions.
 That hit 40 of 800 generated directions with spurious retransmissions, and 260 when it asked only whether a short segment was ever resent.
@@ -28,4 +32,5 @@ Booking the estimate and exporting the null would keep the minutes right, but re
 A null from the D-SACK on, for good, would hide all of a long connection's later loss.
 
 **Tests.** `a_dsack_of_all_that_was_retransmitted_reports_every_segment`, `one_dsack_reports_all_the_segments_that_its_receiver_merged`, `a_repeated_syn_or_fin_does_not_make_a_dsack_report_more_segments`,
-`a_dsack_among_mixed_sizes_…`, `a_dsack_of_mixed_sizes_leaves_earlier_loss_counted`. Expected failures: `a_dsack_of_some_retransmissions_…`, `a_dsack_of_many_full_segments_…`.
+`a_dsack_among_mixed_sizes_…`, `a_dsack_of_mixed_sizes_leaves_earlier_loss_counted`. `a_dsack_of_many_full_segments_…` was seen to fail first.
+Expected failure: `a_dsack_of_some_retransmissions_…`.

@@ -10,6 +10,8 @@ use crate::seq::SegmentExt;
 
 /// Without a known MSS, full segments are taken to be at least this large.
 const ETHERNET_PAYLOAD: u64 = 1_400;
+/// A full segment is at most this much smaller than the MSS as it is kept: the rounding, and a timestamp option.
+const FULL_SEGMENT_SLACK: u32 = 99 + 12;
 
 impl HalfConnection {
     /// How many of `peer`'s segments this side reports with `segment`.
@@ -48,7 +50,15 @@ impl HalfConnection {
         } else if mss == Mss::default() {
             count_in(mean.max(ETHERNET_PAYLOAD)).min(unreported).max(1)
         } else {
-            mss.segments_in(bytes)
+            full_segments_in(bytes, mss, unreported).unwrap_or(mss.segments_in(bytes))
         }
     }
+}
+
+/// How many full segments make up a block exactly, if up to `most` can. The MSS is kept rounded up, and options take
+/// their room from it, so dividing by it counts too few in a long block.
+fn full_segments_in(bytes: u32, mss: Mss, most: u32) -> Option<u32> {
+    let least_size = u32::from(mss.bytes()).checked_sub(FULL_SEGMENT_SLACK).filter(|&size| size > 0)?;
+    let sizes = (least_size..=mss.bytes().into()).rev();
+    sizes.filter(|&size| bytes.is_multiple_of(size)).map(|size| bytes / size).find(|&count| count <= most)
 }

@@ -350,9 +350,7 @@ fn a_retransmission_that_is_acknowledged_before_a_late_tap_shows_it_is_not_lost_
     assert_no_link_is_blamed_at_two_ttls(&[ack(40.0, 1), ack(65.0, 3)]);
 }
 
-/// See journal/bugs/loss-between-taps-of-two-ttls.md.
 #[test]
-#[should_panic(expected = "a link is blamed")]
 fn a_retransmission_that_is_on_its_way_as_a_second_ttl_joins_is_not_lost() {
     assert_no_link_is_blamed_at_two_ttls(&[ack(65.0, 3)]);
 }

@@ -439,9 +439,8 @@ fn a_dsack_of_some_retransmissions_of_mixed_sizes_is_counted_rightly_or_not_at_a
     assert!(spurious.is_none_or(|count| count == 3), "counted {spurious:?} of 3");
 }
 
-/// See `journal/bugs/w5-*.md`. The MSS is kept rounded up.
+/// The MSS is kept rounded up.
 #[test]
-#[should_panic(expected = "counted Some(")]
 fn a_dsack_of_many_full_segments_is_counted_rightly_or_not_at_all() {
     let lens = [&[1_448; 60][..], &[300]].concat();
     for reported in 1..=60 {

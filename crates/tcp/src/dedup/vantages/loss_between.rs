@@ -169,6 +169,15 @@ impl Vantages {
         });
     }
 
+    /// Lets a vantage that has just joined go on from where its [twin](Self::twin_of) stands.
+    pub(super) fn count_like(&mut self, at: usize, twin: usize) {
+        self.list[at].stream = self.list[twin].stream.clone();
+        self.edit_extras(|extras| {
+            extras.left_out.get_mut(at).into_iter().for_each(|own| *own = 0);
+            extras.leave_out(at, extras.left_out.get(twin).copied().unwrap_or(0));
+        });
+    }
+
     /// Call it once a sighting has been counted that has made its vantage a part of the series.
     pub(super) fn begin_series(&mut self, segment: &Segment, sender: &HalfConnection, context: &Context) {
         if !self.is_late(sender, segment, context) {

@@ -139,8 +139,11 @@ impl HalfConnection {
                 .for_each(|vantage| vantage.inherit(self));
         }
         let sighting = self.place(vantages, at, segment, fingerprint, context);
+        let twin = sighting.joins.then(|| vantages.twin_of(&sighting)).flatten();
         if sighting.joins {
-            vantages.note_join(&sighting, self, context);
+            if twin.is_none() {
+                vantages.note_join(&sighting, self, context);
+            }
             vantages.join_layers(at);
         }
         let (was_in_series, repeats_before) =
@@ -154,7 +157,9 @@ impl HalfConnection {
         };
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
-        if vantages.in_series() && !was_in_series {
+        if let Some(twin) = twin {
+            vantages.count_like(at, twin);
+        } else if vantages.in_series() && !was_in_series {
             vantages.begin_series(segment, self, context);
         } else if let repeats @ 1.. = vantages.list[at].repeats().saturating_sub(repeats_before) {
             vantages.note_repeats(at, segment, repeats, counted, context);

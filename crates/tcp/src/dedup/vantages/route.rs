@@ -12,6 +12,7 @@ use super::loss_between::Link;
 use super::observe::PlacedSighting;
 use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags};
+use crate::dedup::same_tap::COPY_US;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Context;
 use crate::stored::{Stored, stored_struct};
@@ -114,6 +115,18 @@ impl Vantages {
     /// The link on which the direction is stopped.
     pub(super) fn cut_link(&self) -> Option<Link> {
         self.hops(None).into_iter().find(Hop::is_cut).map(|hop| hop.link())
+    }
+
+    /// The vantage of the series that has just shown a joining one's packet at the same tap. That tap sees both sides of a
+    /// router, and the route has not changed.
+    pub(super) fn twin_of(&self, sighting: &PlacedSighting) -> Option<usize> {
+        let (tap, now_us) = (self.list[sighting.at].tap, sighting.segment.short_time());
+        let is_twin = |other: &Vantage| {
+            other.active
+                && (other.tap, other.fingerprint) == (tap, sighting.fingerprint)
+                && now_us - other.latest_us <= COPY_US
+        };
+        self.list.iter().position(is_twin).filter(|_| self.in_series())
     }
 
     /// Call it before the first sighting of a vantage is counted.
