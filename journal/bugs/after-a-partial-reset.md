@@ -14,6 +14,7 @@ last packet. So only connections that outlive a gap leave a trace.
 **Cost.** About 30 bytes (IPv4) and a place in the index for each trace, for `resume-window`. Traces count in `node_dormant_connections`, and are evicted like dormant connections.
 A trace is stored as a tombstone with an exposure, which 0.3.0 always left empty. That release would read it as a tombstone, and mark the record `overflow`.
 
-**Not covered.** A connection that is evicted after its reset leaves no trace.
+**Evicted after its reset.** Its fixer saw that such a connection left no trace. There is no room for one then, so it is noted as an evicted dormant connection is,
+and records without a handshake have `after_eviction` for a `resume-window`. The first try changed nothing, since the record's `ending` is `evicted` by then, and no longer `reset`.
 
-**Tests.** `outages::what_follows_the_reset_of_a_partial_connection_…` and `outages::a_reset_long_after_a_gap_…` in `crates/conntrack`.
+**Tests.** `outages::what_follows_the_reset_of_a_partial_connection_…`, `outages::a_reset_long_after_a_gap_…` and `outages::what_follows_a_partial_connection_that_is_evicted_…` in `crates/conntrack`. The last was seen to fail first.

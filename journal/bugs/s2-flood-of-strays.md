@@ -23,7 +23,9 @@ Format 3 of the delta has a third dormant table. A connection that is picked up 
 After a stray's eviction, first pieces that are `midstream` have `after_eviction` for a `resume-window`, as after any other's.
 
 ## What remains
-Two forged packets that continue each other pass for an established connection. No header tells them from a real one on an asymmetric path.
+Two forged packets that continue each other pass for an established connection. No header tells them from a real one on an asymmetric path:
+a flood can replay any real connection's packets under other addresses, so whatever ranks that one as established ranks the copies so too. Asking for more packets or for a handshake
+only raises the flood's cost by those packets, and would rank real connections that are picked up midway as strays for longer.
 
 ## Tests
-`floods::…` in `crates/conntrack`.
+`floods::…` in `crates/conntrack`. `floods::a_flood_of_two_packets_…` shows what remains, and is expected to fail.

@@ -186,18 +186,24 @@ impl TrackerState {
         &mut self,
         entry: &Entry<N, S>,
         hash: u64,
+        own_ending: Ending,
         record: &Record,
         window: Range<u64>,
     ) {
         let is_end_in_doubt =
-            record.ending == Ending::Reset || record.partial_reasons.contains(PartialReason::Ambiguous);
+            own_ending == Ending::Reset || record.partial_reasons.contains(PartialReason::Ambiguous);
         let near_end = self.silent_before_us(record.last_seen_us)..window.end;
         if is_end_in_doubt
             && !entry.conn.is_half_open()
             && self.outages.overlap(window)
             && !self.outages.overlap(near_end)
         {
-            self.keep(entry, hash, record, if entry.conn.is_stray() { STRAYS } else { ESTABLISHED }, |_| {});
+            let kind = if entry.conn.is_stray() { STRAYS } else { ESTABLISHED };
+            match record.ending {
+                // There is no room for the trace either.
+                Ending::Evicted => self.note_evicted(record.last_seen_us, true),
+                _ => self.keep(entry, hash, record, kind, |_| {}),
+            }
         }
     }
 

@@ -54,7 +54,7 @@ fn assert_harmless(rate: u32, packets: &[(Side, Flags, u32)]) {
     let real: Vec<&Record> = records.iter().filter(|record| clients.contains(&record.client)).collect();
     let partial = real.iter().filter(|record| !record.partial_reasons.is_empty()).count();
     let resumed = real.iter().filter(|record| record.resumed_from_us.is_some()).count();
-    assert_eq!((real.len(), resumed), (400, 100), "{packets:?}");
+    assert_eq!((real.len(), resumed), (400, 100), "real connections gave way to {packets:?}");
     assert!(real.iter().all(|record| record.ending != Ending::Evicted), "{packets:?}");
     // The filter of evicted keys has false positives.
     assert!(partial <= 4, "{partial} are partial beside {packets:?}");
@@ -72,6 +72,13 @@ fn a_flood_of_single_packets_leaves_real_connections_whole() {
 #[test]
 fn so_does_one_that_its_victim_answers_with_resets() {
     assert_harmless(10_000, &[(Side::Low, Flags::ACK, 0), (Side::High, Flags::RST, 0)]);
+}
+
+/// It cannot be known: see journal/bugs/s2-flood-of-strays.md.
+#[test]
+#[should_panic(expected = "real connections gave way")]
+fn a_flood_of_two_packets_that_continue_each_other_leaves_real_connections_whole() {
+    assert_harmless(25_000, &[(Side::Low, Flags::ACK, 900); 2]);
 }
 
 #[test]

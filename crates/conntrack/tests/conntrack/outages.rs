@@ -295,3 +295,27 @@ fn a_reset_long_after_a_gap_leaves_a_trace_for_the_resume_window() {
         }
     }
 }
+
+#[test]
+fn what_follows_a_partial_connection_that_is_evicted_after_its_reset_is_partial() {
+    let last_us = START_US + 20 * SECOND;
+    for has_gap in [true, false] {
+        let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
+        if has_gap {
+            shard.tracker.declare_gap(3, START_US + SECOND..START_US + SECOND + 1);
+        }
+        shard.feed(&at_one_tap(ends.establish(START_US, MS)));
+        (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)])));
+        shard.feed(&at_one_tap([ends.send(last_us, Side::Low, Flags::RST, 0)]));
+        shard.set_budget(shard.tracker.memory_bytes() - 1);
+        shard.commit(last_us + 200 * MS);
+        assert_eq!(shard.tracker.stats().evicted, 1);
+        shard.set_budget(usize::MAX);
+        let next_us = last_us + IDLE_US + WINDOW_US - 1;
+        (last_us + 300 * MS..next_us - 100 * MS).step_by(500_000).for_each(|now_us| shard.commit(now_us));
+        shard.fail_over();
+        shard.feed(&at_one_tap([ends.data(next_us)]));
+        let record = shard.finish(START_US + 60 * SECOND).pop().unwrap();
+        assert_eq!(record.partial_reasons.contains(PartialReason::AfterEviction), has_gap, "{record:?}");
+    }
+}
