@@ -31,18 +31,27 @@ the stop cut off timed out first, and were whole. So were connections that only 
 If one goes on for over a second and four silences, the gap now begins at the last frame. Clock steps are taken out of those ends, which can cost one more reading.
 That tester also found that busy traffic counted only for a start up to a second late, so 1.2 or 10 s went unnoticed among long connections. That bound is gone.
 
+**Beside a long pipe.** Its end, and that of a separate `tap --read`, is not known beforehand, so there the gap still began a second later than in 0.3.0. One stored time stood for both the narrow mark
+and the gap. `Stop::gap_from_us` now works the gap's start out from that time and the end of the feed, so nothing new is stored. Where the ends are not known, the four silences count as at most 8 s,
+so that the busy connections cannot time out first.
+
+**Connections that wake together.** A tester of the fixes had a link that was idle for 150 s, until a pool of connections woke. That passed for a late start, and 1,329 of 1,508 records were partial without need.
+It no longer does if another tap, which was running, shows the other side of each of the first connections from within 0.1 s on only, and nothing one-way before.
+Allowing twice `max-skew` there hid a start just after the pool's first round. So did measuring the 0.1 s from the tap's first frame, and not from each direction's.
+
 **Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
-have partial records for their first `idle-timeout`.
+have partial records for their first `idle-timeout`. Beside a long pipe or for a separate `tap --read`, a lull of over 8 s after busy traffic, which lasts until the end, is a gap even if earlier lulls were as long.
 
-**Still open.** A start under 0.1 s late marks nothing, so a connection of that moment can be whole and lack packets. Tools that one script starts differ by that much, and a gap would mark
-all of a short capture. A narrow mark would have to last as long as those connections, so it would have to be stored. A start of up to twice `max-skew` late goes unnoticed
-too if the taps' samples share no handshake, as on very busy links: the same bytes come from a clock that is ahead.
+**What cannot be known.** If no other tap shows the pool, take a capture of connections that were busy all along, and cut off its first 150 s. Those are the bytes of the pool that slept. The first needs a gap, so both get one.
+
+A start under 0.1 s late marks nothing, so a connection of that moment can be whole and lack packets. The same bytes come from a sound capture in which that connection's other side took a path without a tap.
+A gap would be safe. But tools that one script starts differ by that much, and it would mark all of a short capture. A narrow mark would have to last as long as those connections, so it would have to be stored.
+A start of up to twice `max-skew` late goes unnoticed too if the taps' samples share no handshake, as on very busy links: the same bytes come from a clock that is ahead.
 On a light link, a start or stop within a second and within four of its longest silences can pass for one of them.
-The end of a long pipe, or of a separate `tap --read`, is not known beforehand. Beside those the gap still begins a second after the four silences.
-Dropping that second would make the narrow mark hit captures that stop together, since one stored time stands for both.
 
-**Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…`, `ends::a_busy_capture_…`, `ends::a_start_later_…`, `ends::a_start_over_…`, `ends::connections_that_…` and `ends::a_late_start_shows_…`. In the cluster: `captures_that_stop_a_moment_apart_…`.
-Expected failures: `ends::a_capture_that_starts_a_moment_late_…` and `ends::connections_that_a_stop_cuts_off_are_partial_beside_a_long_pipe`.
+**Still open.** Where the ends are not known, a connection that times out in the 1 to 8 s before the gap begins is whole, as in 0.3.0. It had been silent for the rest of `idle-timeout` at the stop.
+Its record would have to wait until the other taps have gone on or ended, and marking it at once would hit captures that stop together.
 
-**A cost that a tester of the fixes found.** If a tap's link is idle at first, and a few long connections then wake together, that passes for a late
-start: 1,329 of 1,508 records were partial without need. On that tap alone the bytes are those of a real late start, so the mark stays.
+**Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…`, `ends::a_busy_capture_…`, `ends::a_start_later_…`, `ends::a_start_over_…`, `ends::connections_that_…`, `ends::beside_a_long_pipe_…`
+and `ends::a_late_start_shows_…`. Those of the pipe and the pool were seen to fail first. In the cluster: `captures_that_stop_a_moment_apart_…` and `the_gap_begins_once_the_stop_is_evident_…`.
+Expected failures: `ends::a_capture_that_starts_a_moment_late_…`, `ends::a_connection_that_times_out_before_a_stop_…` and `ends::connections_that_wake_together_are_no_late_start_though_…`.

@@ -17,11 +17,23 @@ Marking every steady tap that was not shown to be quiet caught 4 more cuts, but 
 The test now runs once more without all taps that are absent then. And ports that were used twice were left out, so a proxy left no connections: 20,000 of 60,000 were wrong.
 Each use now counts, known by the client's first sequence number. Reused ports are still left out if a tap shows them without any opening.
 
+**In a pause of all traffic.** Another independent tester stopped a capture in a pause of 2 s, and 1,520 records were whole and `one_way`. The pause counted as time without evidence, which ended the test before it reached
+the connections after it. A pause still counts against a gap, but no longer ends the test. Leaving pauses out would have made a gap of any burst that is always one-way.
+And a last burst of under a second was left out whole, as lying at the edge of the captures. Where only one capture reaches that edge, just 0.1 s is left out now.
+In 300 random sets, mostly of bursts, the cuts that left over three wrong records fell from 92 to 47. Of as many sound sets in which the tap's traffic ceased or began midway, 24 have a needless gap, and 18 did before.
+
+**Traffic that moves.** A large capture's end was judged from its own frames alone, so a failover of all its connections to another tap was a gap. `moved.rs` now looks at the other taps around that time.
+It is none if nine in ten of the busy directions go on, with no bytes left out, at taps that had not shown them. That can read the files up to that time once more.
+
 **Cost.** One more reading, only where captures start or end apart. With the one for [clock steps](clock-steps-that-hide.md), 180 MB of which one file was cut took 1.3 to 1.6 s of CPU, not 0.9 s.
 Of 50 generated sets in which all of a tap's traffic moves to another that is in use, 11 more than before have a gap.
 
 **Limit.** A tap with few connections, or a small share that others show too, cannot be told from one whose traffic ceased. 15 cuts in 18 generated sets that were chosen for failing are still unmarked,
 with up to 89 records that differ, mostly in their taps and sightings.
 
+No rule can mend that. Cut the last two of ten connections from a tap in series, and the bytes are those of a sound capture in which these two took another path. The first needs a gap, and the second has none.
+The other way round, a route that leaves a tap in series for good gives the bytes of a capture that stopped. With many connections a stop is taken to be likelier, so that gap can be needless.
+
 **Tests.** In `crates/analyze`: `ends::a_capture_that_starts_or_ends_between_…`, `ends::a_tap_in_series_…`, `ends::taps_in_series_…`, `ends::a_late_start_or_early_end_shows_…` and `ends::a_tap_whose_short_connections_…`.
-`unnoticed::a_late_start_or_early_end_…` shows the limit, and is expected to fail.
+`ends::a_capture_that_starts_or_ends_in_a_pause_…` and `ends::a_large_capture_whose_connections_…` were seen to fail first.
+`unnoticed::a_late_start_or_early_end_…` and `ends::a_tap_that_the_route_leaves_…` show the limits, and are expected to fail.

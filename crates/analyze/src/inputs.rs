@@ -1,5 +1,6 @@
 //! From the user's files to taps.
 
+use crosstap_conntrack::Stop;
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Event, Grouped, Inputs};
 use crosstap_slice::Feed;
 
@@ -14,7 +15,12 @@ const READER_BYTES: usize = 120 << 10;
 pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<Tap>> {
     let (Inputs { captured, spooled }, early) = grouped.align_reading(&IntoBlocks(Steps::new(rules.into())));
     let spooled = spooled.into_iter().map(|(name, paths)| spools::open(name, paths.into_iter()));
-    captured.into_iter().zip(early).map(|(tap, early)| Ok(open_captured(tap, early))).chain(spooled).collect()
+    captured
+        .into_iter()
+        .zip(early)
+        .map(|(tap, early)| Ok(open_captured(tap, early, rules)))
+        .chain(spooled)
+        .collect()
 }
 
 struct IntoBlocks(Steps);
@@ -36,7 +42,7 @@ impl EarlyReader for IntoBlocks {
     }
 }
 
-fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
+fn open_captured(captured: CapturedTap, early: Early<Inlet>, rules: Rules) -> Tap {
     let clock_correction_us = captured.clock_offset_us;
     let (mut inlet, end) = early.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
@@ -59,7 +65,10 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
                     Event::Fault(fault) => inlet.faults.push(fault),
                     Event::End { missing_from_us, .. } => {
                         inlet.missing_from_us = missing_from_us;
-                        inlet.gaps().extend(missing_from_us.map(|from_us| from_us..u64::MAX));
+                        let until_us = inlet.end_us();
+                        let stop =
+                            missing_from_us.map(|missing_from_us| Stop { tap: 0, until_us, missing_from_us });
+                        inlet.gaps().extend(stop.map(|stop| stop.gap_from_us(rules.max_skew_us)..u64::MAX));
                     }
                 }
                 !inlet.is_full()

@@ -35,11 +35,17 @@ pub struct Stop {
     pub tap: TapId,
     /// The end of its feed, just after its last packet.
     pub until_us: u64,
-    /// Its gap begins here, if the others go on for so long.
+    /// [`STOPPING_US`] after the stop is evident, unless the capture is known to be missing sooner.
     pub missing_from_us: u64,
 }
 
 impl Stop {
+    /// Where its gap begins, if the others go on for so long: once the stop is evident, and clocks cannot explain it.
+    pub fn gap_from_us(&self, max_skew_us: u64) -> u64 {
+        let apart_us = self.until_us.saturating_add(STOPPING_US.max(2 * max_skew_us));
+        apart_us.clamp(self.missing_from_us.saturating_sub(STOPPING_US), self.missing_from_us)
+    }
+
     /// After when it may lack packets, if all feeds end at `end_us`.
     pub(crate) fn time_us(&self, end_us: u64) -> Option<u64> {
         // Only a silence that lasts beyond this is unusual. It then counts from its start.

@@ -8,6 +8,7 @@ use crosstap_packet::{Flags, Parsed, Parser};
 use foldhash::HashMap;
 use rayon::prelude::*;
 
+use crate::coverage::{TOGETHER_US, UNUSUAL};
 use crate::flows::{BUSY_DIRECTIONS, Name, STEADY_CONNECTIONS, ahead};
 use crate::tap::CapturedTap;
 
@@ -212,9 +213,15 @@ impl Census {
                 all.entry(hash).or_default().extend(uses.into_iter().map(|own| (tap, own)));
             }
         }
-        // Sound captures cut off the connections at their own edges too.
-        let from_us = spans_us.iter().map(|span_us| span_us.0).min()?.saturating_add(margin_us);
-        let until_us = spans_us.iter().map(|span_us| span_us.1).max()?.saturating_sub(margin_us);
+        // Sound captures cut off the connections at their own edges too. One that is alone there cuts only handshakes in two.
+        let (firsts_us, lasts_us): (Vec<_>, Vec<_>) = spans_us.iter().copied().unzip();
+        let edge_us = |all_us: &[u64], at_us: u64| {
+            let is_alone = all_us.iter().filter(|us| us.abs_diff(at_us) <= margin_us).count() == 1;
+            if is_alone { TOGETHER_US } else { margin_us }
+        };
+        let (first_us, last_us) = (*firsts_us.iter().min()?, *lasts_us.iter().max()?);
+        let from_us = first_us.saturating_add(edge_us(&firsts_us, first_us));
+        let until_us = last_us.saturating_sub(edge_us(&lasts_us, last_us));
         let is_kept =
             |own: &Connection| from_us <= own.first_us && own.last_us <= until_us && own.has_one_opening();
         Some(Census {
@@ -282,10 +289,16 @@ impl Census {
         let unique = tallies.values().filter(|tally| tally.usual + tally.more == 1.0).count() as f64;
         // The logarithm of the odds that it is missing, and the part of that which chance in the tallies may explain.
         let (mut evidence, mut doubt, mut witnesses, mut stretch) = (0.0, 0.0, 0, 0.0);
-        for ((beyond_us, connection), passed) in beyond.into_iter().zip(1u32..).filter(|_| changed > 0.0) {
+        let (mut previous_us, mut paused_us) = (0, 0);
+        for (&(beyond_us, connection), passed) in beyond.iter().zip(1usize..).filter(|_| changed > 0.0) {
+            // A silence that is unusual among the next connections is a pause of all traffic.
+            let next_us = beyond.get(passed + STEADY_CONNECTIONS as usize).map(|next| next.0 - beyond_us);
+            let silence_us = beyond_us - std::mem::replace(&mut previous_us, beyond_us);
+            paused_us += next_us.map_or(0, |next_us| silence_us.saturating_sub(next_us / UNUSUAL));
             // How far it has come, as a multiple of the tap's time. By connections, a rise in all traffic is no evidence,
             // and by time, neither is a rise in the share of some because the tap's own has ceased.
-            let reached = (f64::from(passed) / within).max(beyond_us as f64 / (last_us - first_us) as f64);
+            let reached_by = |us: u64| (passed as f64 / within).max(us as f64 / (last_us - first_us) as f64);
+            let reached = reached_by(beyond_us);
             // Traffic varies, so half as many more will do.
             evidence -= (reached - std::mem::replace(&mut stretch, reached)) * changed / 2.0;
             let look = look(connection, &[]);
@@ -301,7 +314,8 @@ impl Census {
                 doubt += weight(usual.max(1.0)) - weight(*usual + usual.sqrt() + 1.0);
                 witnesses += usize::from(*more > 0.0);
             }
-            if evidence < -ODDS.ln() {
+            // Pauses count against it, but do not end the test before the traffic after them has been seen.
+            if evidence + (reached - reached_by(beyond_us - paused_us)) * changed / 2.0 < -ODDS.ln() {
                 return false;
             } else if evidence - doubt > ODDS.ln() && witnesses >= BUSY_DIRECTIONS {
                 return true;

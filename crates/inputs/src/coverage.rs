@@ -10,6 +10,7 @@ use rayon::prelude::*;
 use crate::census::Census;
 use crate::clocks::Steps;
 use crate::flows::{BUSY_DIRECTIONS, Direction, ahead};
+use crate::moved::has_moved;
 use crate::sample::Sample;
 use crate::seconds;
 use crate::tap::{CapturedTap, End};
@@ -18,7 +19,7 @@ use crate::tap::{CapturedTap, End};
 const MIN_SILENCE_US: u64 = 1_000_000;
 
 /// One command does not start or stop two captures at the same instant, and a gap marks a whole `idle-timeout`.
-const TOGETHER_US: u64 = 100_000;
+pub const TOGETHER_US: u64 = 100_000;
 
 /// A silence is unusual if it is this many times as long as any other.
 pub const UNUSUAL: u64 = 4;
@@ -50,6 +51,7 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
         (0..taps.len()).filter_map(|at| Some(view.time_us(at, samples[at].flows.first_us()?)));
     let Some(earliest_us) = first_packets_us.min() else { return };
     let latest_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0);
+    let are_ends_known = taps.iter().flat_map(|tap| &tap.files).all(|file| file.is_repeatable());
     let mut census = None;
     for at in 0..taps.len() {
         let Some(first_us) = samples[at].first_us.map(|first_us| view.time_us(at, first_us)) else {
@@ -68,13 +70,18 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
         let end = view.end(at);
         let ends_early =
             end == End::Early || census_shows(latest_us.saturating_sub(last_us), Census::ends_early);
+        let end = match end {
+            _ if ends_early => End::Early,
+            End::Unseen if last_us + margin_us < latest_us && has_moved(taps, at, margin_us) => End::Quiet,
+            end => end,
+        };
         let tap = &mut taps[at];
         if starts_late {
             let (name, lead) = (&tap.name, seconds(first_us - earliest_us));
             tracing::warn!("tap {name} starts {lead} late; records that it could have touched are partial");
             tap.gaps.push(earliest_us..first_us);
         }
-        (tap.end, tap.margin_us) = (if ends_early { End::Early } else { end }, margin_us);
+        (tap.end, tap.margin_us, tap.are_ends_known) = (end, margin_us, are_ends_known);
     }
     let may_stop_early = |tap: &CapturedTap| {
         matches!(tap.end, End::Abrupt | End::Unseen)
@@ -145,7 +152,44 @@ impl AlignedSamples<'_> {
             || (is_joined
                 && lead_us > self.tolerance_us
                 && (is_busy
-                    || flows.improbable_silence_us().is_some_and(|improbable_us| lead_us > improbable_us)))
+                    || flows.improbable_silence_us().is_some_and(|improbable_us| lead_us > improbable_us))
+                && !self.has_woken(tap, first_us, earliest_us))
+    }
+
+    /// Whether other taps show that the connections with which this one begins were asleep until then. They have the
+    /// other side of each from then on only, and before it nothing whose other side may have passed this tap.
+    fn has_woken(&self, tap: usize, first_us: u64, earliest_us: u64) -> bool {
+        let directions = self.samples[tap].flows.directions.iter();
+        let firsts =
+            directions.filter(|(_, own)| self.time_us(tap, own.first_us) < first_us + self.margin_us);
+        let asleep_us = earliest_us + self.margin_us..first_us.saturating_sub(TOGETHER_US);
+        let has_watched = |other: usize| {
+            self.samples[other].first_us.is_some_and(|us| self.time_us(other, us) < asleep_us.start)
+        };
+        let has_slept = |(id, own): (&Flow, &Direction)| {
+            let answers = || self.sightings(id.reversed());
+            !own.opened
+                && self.sightings(*id).all(|(other, _)| other == tap)
+                && answers().any(|(other, _)| has_watched(other))
+                && answers().all(|(other, seen)| {
+                    // A side that sends no data has woken to answer some.
+                    let lowest_ack = own.lowest_seq.wrapping_add((!seen.has_data).into());
+                    self.time_us(other, seen.first_us) + TOGETHER_US >= self.time_us(tap, own.first_us)
+                        && seen.acks.is_none_or(|(first, _)| ahead(lowest_ack, first) == 0)
+                })
+        };
+        let lacks_other_side = |id: &Flow| {
+            let shown_us = |id: Flow| self.times(id, |seen| Some(seen.first_us)).min();
+            let is_lone = shown_us(id.reversed()).is_none_or(|us| us >= first_us);
+            // The last packet of a connection that ended as the captures began is lone too.
+            is_lone
+                && shown_us(*id).is_some_and(|us| us < asleep_us.end)
+                && self.times(*id, |seen| Some(seen.last_us)).any(|us| us >= asleep_us.start)
+        };
+        !asleep_us.is_empty()
+            && firsts.clone().count() >= BUSY_DIRECTIONS
+            && firsts.clone().all(has_slept)
+            && !self.sightings.keys().any(lacks_other_side)
     }
 
     /// Whether a tap shows the other side's SYN or SYN-ACK before this time, and none shows what this side sent next.

@@ -12,6 +12,7 @@ mod flows;
 mod grouping;
 mod input;
 mod missing_file;
+mod moved;
 mod names;
 mod packets;
 mod parts;

@@ -20,6 +20,9 @@ use crate::{EarlyEnd, missing_file, names, seconds, unreadable};
 /// How many frames are read between two looks at how near the end is.
 const WATCH_FRAMES: u32 = 1024;
 const MAX_WARNINGS: u32 = 10;
+/// If nobody knows how long the other taps go on, a stop is evident after this at the latest. The connections that it has
+/// cut off must not time out first, so it is under half of the default `idle-timeout`.
+const LONGEST_DOUBT_US: u64 = 8_000_000;
 
 pub enum Event<'a> {
     /// A frame, and whether its time is a stand-in. Times never decrease.
@@ -30,7 +33,7 @@ pub enum Event<'a> {
     Gap(Range<u64>),
     /// Something could not be read. Its gap is reported too.
     Fault(anyhow::Error),
-    /// The last event. If other taps go on past `missing_from_us`, this one is missing from then on.
+    /// The last event. If other taps go on past `missing_from_us`, this one is missing. See [`STOPPING_US`].
     End { missing_from_us: Option<u64>, is_broken: bool },
 }
 
@@ -337,7 +340,9 @@ impl Reader {
                 Some(clock.last_us())
             }
             End::Abrupt | End::Unseen => {
-                Some(clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us + STOPPING_US))
+                let longest_us = if self.tap.are_ends_known { u64::MAX } else { LONGEST_DOUBT_US };
+                let doubt_us = (UNUSUAL * usual_us).min(longest_us);
+                Some(clock.last_us() + self.tap.margin_us.max(doubt_us + STOPPING_US))
             }
         };
         each(Event::End { missing_from_us, is_broken: self.has_fault });

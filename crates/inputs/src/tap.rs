@@ -35,6 +35,8 @@ pub struct CapturedTap {
     pub(crate) margin_us: u64,
     /// The last of all taps is known to go on until then, on the corrected clock.
     pub(crate) all_until_us: u64,
+    /// No tap can go on for longer than its first reading has shown.
+    pub(crate) are_ends_known: bool,
     /// It has a pipe, and no TCP has been seen yet.
     pub(crate) may_be_unreadable: bool,
     pub(crate) first_stamp_us: Option<u64>,
@@ -74,6 +76,7 @@ impl CapturedTap {
             end: End::Unseen,
             margin_us: coverage::margin_us(0),
             all_until_us: 0,
+            are_ends_known: false,
             step_finder: None,
             may_be_unreadable: false,
         }

@@ -28,6 +28,7 @@ pub use sharding::Sharding;
 pub use spool::{SpoolEntry, SpoolError, SpoolReader, SpoolWriter, is_spool, tap_of_spool};
 pub use step::{ClosedStep, SortedRuns, StepSize, StepSorter};
 
-/// A capture that ends in mid-traffic has a gap from this long after its stop is evident. If all others have stopped by then,
-/// only connections with a packet after its last are partial. A gap would mark all of their last `idle-timeout`.
+/// A capture that ends in mid-traffic says that it is missing from this long after its stop is evident. Its gap begins no
+/// sooner than this after its end. If all others have stopped by then, only connections with a packet after its last are
+/// partial. A gap would mark all of their last `idle-timeout`.
 pub const STOPPING_US: u64 = 1_000_000;

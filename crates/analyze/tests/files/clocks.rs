@@ -355,11 +355,18 @@ fn a_long_step_after_the_first_few_connections_is_a_gap() {
     }
 }
 
-/// An open bug: see journal/bugs/clock-steps-that-hide.md.
 #[test]
-#[should_panic(expected = "a whole record is wrong after 1 s")]
 fn a_long_step_after_the_first_connection_is_a_gap() {
     let one = |at: u16| download(2_000 + at, i64::from(at) * SECOND, 1, 1000);
     let (b, a) = split(&Vec::from_iter((0..7000).flat_map(one)));
     assert_step_spoils_no_whole_record(&a, &b, 1, 3600 * SECOND);
+}
+
+/// An open bug: see journal/bugs/clock-steps-that-hide.md.
+#[test]
+#[should_panic(expected = "a whole record is wrong after 1 s")]
+fn a_step_of_under_a_minute_after_the_first_connection_is_a_gap() {
+    let one = |at: u16| download(2_000 + at, i64::from(at) * SECOND, 1, 1000);
+    let (b, a) = split(&Vec::from_iter((0..7000).flat_map(one)));
+    assert_step_spoils_no_whole_record(&a, &b, 1, 30 * SECOND);
 }

@@ -303,9 +303,7 @@ fn a_late_start_or_early_end_shows_though_a_client_goes_round_its_ports() {
     two_taps(&a, &during(&b, 200..600)).assert_right_or_partial(&whole);
 }
 
-/// An open bug: see journal/bugs/captures-that-stop-apart.md.
 #[test]
-#[should_panic(expected = "a connection that was cut off is whole")]
 fn connections_that_a_stop_cuts_off_are_partial_beside_a_long_pipe() {
     let jobs = [long_downloads(0, 10), long_downloads(16, 10), long_downloads(32, 10)].concat();
     let folder = Folder::of(&[("b", pcap(&during(&jobs, 0..34)))]);
@@ -317,4 +315,127 @@ fn connections_that_a_stop_cuts_off_are_partial_beside_a_long_pipe() {
         |record: &&crosstap_record::Record| record.first_seen_us as i64 >= START_US + 32 * SECOND;
     let mut cut_off = run.records.iter().filter(is_cut_off);
     assert!(cut_off.all(|record| record.partial_scope().is_some()), "a connection that was cut off is whole");
+}
+
+/// A tap with a lull of 0.9 s stops at 30 s. One of its connections has a packet at `silent_from_us`, and next at 31 s.
+fn assert_silent_connection_is_partial_beside_a_long_pipe(silent_from_us: i64) {
+    let mut silent = download(5, SECOND, 2, 15 * SECOND);
+    silent[3..5].iter_mut().for_each(|frame| frame.time_us += silent_from_us - 16 * SECOND);
+    let frames = merged(&[long_downloads(0, 27), long_downloads(28, 9)].concat(), &silent);
+    let folder = Folder::of(&[("b", pcap(&during(&frames, 0..30)))]);
+    let dense = [download(1, 0, 40_000, 200), download(2, 9 * SECOND, 40_000, 200)].concat();
+    folder.add_pipe("a", pcap(&[dense, download(3, 18 * SECOND, 80, SECOND)].concat()));
+    let run = folder.run("a b");
+    let record = run.records.iter().find(|record| record.client.port() == 5).unwrap();
+    assert!(!record.missing_taps.is_empty(), "a connection that was cut off is whole");
+}
+
+#[test]
+fn beside_a_long_pipe_the_gap_begins_as_soon_as_the_stop_is_evident() {
+    assert_silent_connection_is_partial_beside_a_long_pipe(16_100_000);
+}
+
+/// An open bug: see journal/bugs/captures-that-stop-apart.md.
+#[test]
+#[should_panic(expected = "a connection that was cut off is whole")]
+fn a_connection_that_times_out_before_a_stop_is_evident_is_partial() {
+    assert_silent_connection_is_partial_beside_a_long_pipe(14 * SECOND);
+}
+
+#[test]
+fn a_long_lull_at_the_end_is_no_stop_if_all_ends_are_known() {
+    let jobs = [long_downloads(0, 10), long_downloads(16, 10), long_downloads(32, 10)].concat();
+    assert!(!two_taps(&download(1, 0, 50, SECOND), &during(&jobs, 0..34)).partial().contains(&true));
+}
+
+/// The clients' and the servers' frames of connections that were opened long before, and are at work from 50 s on.
+fn pool(connections: u16) -> (Vec<Frame>, Vec<Frame>) {
+    let one = |at: u16| download(100 + at, 50 * SECOND + i64::from(at) * 5_000, 100, 500_000).split_off(3);
+    let mut frames = Vec::from_iter((0..connections).flat_map(one));
+    frames.sort_by_key(|frame| frame.time_us);
+    split(&frames)
+}
+
+fn merged(a: &[Frame], b: &[Frame]) -> Vec<Frame> {
+    let mut frames = [a, b].concat();
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+#[test]
+fn connections_that_wake_together_are_no_late_start_if_another_tap_shows_that_they_slept() {
+    let other = download(1, 0, 100, SECOND);
+    for (clients, servers) in [8, 40].map(pool) {
+        for (a, b) in [(&clients, &servers), (&servers, &clients)] {
+            let a = merged(&other, a);
+            assert!(!two_taps(&a, b).partial().contains(&true));
+            for late_us in [50_600_000, 53 * SECOND] {
+                assert!(!two_taps(&a, &b[before(b, late_us).len()..]).partial().contains(&false));
+            }
+            // This may have been the other side of one that the tap missed.
+            let a = merged(&a, &download(2, 20 * SECOND, 1, 1000)[3..4]);
+            assert!(!two_taps(&a, b).partial().contains(&false));
+        }
+    }
+}
+
+/// It cannot be known: see journal/bugs/captures-that-stop-apart.md.
+#[test]
+#[should_panic(expected = "a complete capture has partial records")]
+fn connections_that_wake_together_are_no_late_start_though_no_other_tap_shows_them() {
+    let (clients, servers) = pool(8);
+    let run = two_taps(&download(1, 0, 100, SECOND), &merged(&clients, &servers));
+    assert!(!run.partial().contains(&true), "a complete capture has partial records");
+}
+
+#[test]
+fn a_large_capture_whose_connections_all_go_on_at_another_tap_has_not_stopped() {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, 9_000, 1_000);
+    let (clients, servers) = split(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]));
+    let (early, late) = (during(&servers, 0..7), during(&servers, 7..99));
+    let is_missing = |c: &[Frame]| {
+        let files = [("a", pcap(&clients)), ("b", pcap(&early)), ("c", pcap(c))];
+        Folder::of(&files).run("a b c").records.iter().any(|record| record.missing_taps.contains(&1))
+    };
+    assert!(!is_missing(&late));
+    // Here the other tap is in series, shows every third packet, or lacks some after the end.
+    assert!(is_missing(&shifted(&servers, 200)));
+    assert!(is_missing(&Vec::from_iter(servers.iter().step_by(3).cloned())));
+    assert!(is_missing(&late[500..]));
+}
+
+/// It cannot be known: see journal/bugs/ends-among-short-connections.md.
+#[test]
+#[should_panic(expected = "a complete capture has partial records")]
+fn a_tap_that_the_route_leaves_is_not_missing_though_it_was_in_series() {
+    let (clients, servers) = one_at_a_time(false);
+    let all = merged(&clients, &servers);
+    let run = two_taps(&all, &shifted(&during(&all, 0..150), 1000));
+    assert!(!run.partial().contains(&true), "a complete capture has partial records");
+}
+
+/// Downloads of 61 ms, a hundred in the first second of every ten.
+fn bursts(first_port: u16) -> Vec<Frame> {
+    let start_us = |at: u16| i64::from(at / 100) * 10 * SECOND + i64::from(at % 100) * 10_000;
+    merged(&Vec::from_iter((0..2400).flat_map(|at| download(first_port + at, start_us(at), 1, 1000))), &[])
+}
+
+#[test]
+fn a_capture_that_starts_or_ends_in_a_pause_of_all_traffic_is_missing_meanwhile() {
+    let (clients, servers) = split(&bursts(20_000));
+    for (a, b) in [(&clients, &servers), (&servers, &clients)] {
+        let whole = two_taps(a, b);
+        assert!(!whole.partial().contains(&true));
+        for seconds in [0..125, 125..999, 0..225, 5..999] {
+            two_taps(a, &during(b, seconds)).assert_right_or_partial(&whole);
+        }
+    }
+}
+
+#[test]
+fn bursts_that_were_always_one_way_do_not_make_a_tap_missing_whose_traffic_has_ceased() {
+    let steady = (0..4800).flat_map(|at| download(20_000 + at, i64::from(at) * 25_000, 1, 1000));
+    let (clients, servers) = split(&merged(&Vec::from_iter(steady), &[]));
+    let a = merged(&clients, &split(&shifted(&bursts(30_000), 5 * SECOND)).0);
+    assert!(!two_taps(&a, &servers).partial().contains(&true));
 }

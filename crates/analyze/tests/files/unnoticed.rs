@@ -1,4 +1,4 @@
-//! Open bugs: faults of a capture that leave too little evidence.
+//! Faults of a capture that leave little evidence.
 
 use crate::build::*;
 
@@ -10,7 +10,7 @@ fn has_whole_wrong_record(run: &Run, right: &Run) -> bool {
     run.records.iter().any(|record| record.partial_scope().is_none() && !right.records.contains(record))
 }
 
-/// See journal/bugs/ends-among-short-connections.md.
+/// It cannot be known: see journal/bugs/ends-among-short-connections.md.
 #[test]
 #[should_panic(expected = "a record is whole without the tap")]
 fn a_late_start_or_early_end_of_a_tap_in_series_with_a_small_share_is_a_gap() {
@@ -22,9 +22,7 @@ fn a_late_start_or_early_end_of_a_tap_in_series_with_a_small_share_is_a_gap() {
     assert!(!is_wrong.contains(&true), "a record is whole without the tap");
 }
 
-/// See journal/bugs/clock-steps-that-hide.md.
 #[test]
-#[should_panic(expected = "a record is whole though a clock had stepped")]
 fn a_clock_step_on_a_tap_that_shares_little_is_corrected_or_a_gap() {
     let one = |at: u16| download(20_000 + at, i64::from(at) * SECOND, 1, 1000);
     let a = Vec::from_iter((0..100).flat_map(one));

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use crosstap_conntrack::{Output, Schedule, Scratch, Stop, Tracker};
+use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
 use crosstap_export::Exporter;
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, Record};
 use crosstap_slice::Slice;
 
 use super::counters::WorkCounters;
-use super::coverage::{AckState, Coverage, Reach};
+use super::coverage::{AckState, Coverage, Reach, stop_of};
 use super::io::Progress;
 use super::wait::{Wait, WaitReport};
 use crate::settings::Layout;
@@ -152,6 +152,7 @@ impl Shard {
             Reach::Ended(end_us) if self.queue.is_empty() && to_us >= end_us => Some(end_us),
             _ => None,
         };
+        let max_skew_us = self.tracker.rules().max_skew_us;
         let mut on_gap = |tap, gap: Range<u64>| {
             // The time before a tap's first start reaches back to 1970, and is no outage.
             if gap.start > 0 {
@@ -160,7 +161,7 @@ impl Shard {
             }
             self.tracker.declare_gap(tap, gap);
         };
-        self.coverage.pass(taps, to_us, &mut on_gap);
+        self.coverage.pass(taps, to_us, max_skew_us, &mut on_gap);
         if let Some(end_us) = end_us {
             self.coverage.end(taps, end_us.max(self.position_us), on_gap);
         }
@@ -182,9 +183,7 @@ impl Shard {
         }
         if let Some(end_us) = end_us {
             self.changed |= self.open_connections() > 0;
-            let stops = (0..).zip(taps).filter_map(|(id, tap)| {
-                Some(Stop { tap: id, until_us: tap.until_us?, missing_from_us: tap.missing_from_us? })
-            });
+            let stops = (0..).zip(taps).filter_map(|(id, tap)| stop_of(id, tap));
             self.tracker.finish_captures(if end_us > analysed_us { end_us } else { to_us }, stops, out);
             self.ended = true;
         }

@@ -14,6 +14,8 @@ const MIN_RUN: usize = 4;
 const QUEUE_US: i64 = 750_000;
 /// Fewer will do at the start, if they are off by over this and by about a tap's longest silence, as before a step.
 const LONG_STEP_US: u64 = 60_000_000;
+/// They will at either end of whole captures too, if they are packets that cannot be retransmissions, and off by over this.
+const LONGEST_QUEUE_US: u64 = 5_000_000;
 
 /// A packet at one tap and its answer or copy at the other.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,6 +24,7 @@ struct Witness {
     times_us: [u64; 2],
     agrees: bool,
     is_off_by_silence: bool,
+    is_far_copy: bool,
 }
 
 /// The pairs of taps that have such times, and those times on the corrected clock.
@@ -55,6 +58,10 @@ pub fn find(
                 times_us,
                 agrees: !is_impossible,
                 is_off_by_silence,
+                is_far_copy: is_copy
+                    && off_us > LONGEST_QUEUE_US
+                    && samples[from].is_whole
+                    && samples[to].is_whole,
             });
         }
     });
@@ -73,7 +80,9 @@ fn spans_us(mut witnesses: Vec<Witness>) -> Vec<Range<u64>> {
         end += run.len();
         let is_before_step =
             start == 0 && end < witnesses.len() && run.iter().all(|witness| witness.is_off_by_silence);
-        if !run[0].agrees && (run.len() >= MIN_RUN || is_before_step) {
+        let is_at_edge = (start == 0) != (end == witnesses.len());
+        let is_beside_step = is_at_edge && run.iter().any(|witness| witness.is_far_copy);
+        if !run[0].agrees && (run.len() >= MIN_RUN || is_before_step || is_beside_step) {
             let around = &witnesses[start.saturating_sub(1)..witnesses.len().min(end + 1)];
             let times_us = || around.iter().flat_map(|witness| witness.times_us);
             let from_us = times_us().min().filter(|_| start > 0).unwrap_or(0);

@@ -38,6 +38,8 @@ const BYTES_PER_FRAME_IN_DOUBT: u64 = 200;
 const SIGHTINGS: usize = 1 << 17;
 const MIN_SIGHTINGS: usize = 1 << 10;
 const MAX_SIGHTINGS: usize = 1 << 13;
+/// No sample thins out so few frames, each of which has up to five sightings.
+const FIRST_FRAMES: u64 = MIN_SIGHTINGS as u64 / 5;
 
 /// Sets the offset of each tap that needs one, and returns the samples that it took, and what `reader` made of them.
 pub fn align<R: EarlyReader>(
@@ -104,8 +106,8 @@ fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<
             .is_some_and(|last_us| tap.is_long_silence(latest_us - last_us, margin_us(tolerance_us as u64)))
     };
     let mut found = find(samples);
-    let may_hide = samples.iter().any(|sample| !sample.is_whole)
-        && samples.iter().any(|sample| sample.longest_silence_us > margin_us(tolerance_us as u64));
+    let has_long_silence = |sample: &Sample| sample.longest_silence_us > margin_us(tolerance_us as u64);
+    let may_hide = samples.iter().any(|sample| !sample.is_whole) && samples.iter().any(has_long_silence);
     if may_hide || taps.iter().any(ends_apart) {
         let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
         let take = |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, u64::MAX, max_sightings);
@@ -114,6 +116,17 @@ fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<
             wholes.par_iter_mut().zip(&*taps).for_each(|(sample, tap)| undo_steps(sample, tap));
             found.extend(find(&wholes));
         }
+    }
+    if samples.iter().any(has_long_silence) {
+        // A thinned sample may have kept nothing of the few frames before a step.
+        let take =
+            |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, FIRST_FRAMES, MIN_SIGHTINGS);
+        let mut firsts = find(&taps.par_iter().map(take).collect::<Vec<_>>());
+        firsts.retain_mut(|(_, spans_us)| {
+            spans_us.retain(|span_us| span_us.start == 0 && span_us.end < u64::MAX);
+            !spans_us.is_empty()
+        });
+        found.extend(firsts);
     }
     let mut warned = HashSet::new();
     for ((a, b), spans_us) in found {
