@@ -30,12 +30,14 @@ SELECT *, coalesce(resumed_from, first_seen) AS own_began,
 FROM versioned_records;
 
 -- The records on endpoints that version 1 does not have, and whether their connection has a later piece.
+-- Each scan lists the files anew, but a scalar subquery runs once for the whole query. A later piece that it lacks has
+-- come since. A hash that matches by chance only has a whole connection joined with nothing.
 CREATE OR REPLACE VIEW version_2_records AS
 SELECT * EXCEPT (own_began, client_is_low, endpoints), own_began AS began,
-    (client_ip, client_port, server_ip, server_port, began) IN (
-        SELECT client_ip, client_port, server_ip, server_port, resumed_from FROM versioned_records
-        WHERE resumed_from IS NOT NULL
-    ) AS is_piece
+    bitmapContains(assumeNotNull((
+        SELECT groupBitmapState(assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, resumed_from)))
+        FROM versioned_records WHERE resumed_from IS NOT NULL
+    )), assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, began))) AS is_piece
 FROM sided_records WHERE endpoints NOT IN (SELECT endpoints FROM sided_records WHERE version_1);
 
 -- Each piece with when its connection began, and whether it has the first piece's roles. Version 1 does not say, so
@@ -163,5 +165,6 @@ FROM pieces AS p GROUP BY client_ip, client_port, server_ip, server_port, began;
 -- One row per connection, as `crosstap records --joined` gives it. Most are one record, and grouping them would take
 -- most of the time and memory.
 CREATE OR REPLACE VIEW connections AS
-SELECT * EXCEPT (version_1, began, is_piece), 1::UInt64 AS pieces FROM version_2_records WHERE NOT is_piece
+SELECT * EXCEPT (version_1, began, is_piece), 1::UInt64 AS pieces FROM version_2_records
+WHERE NOT is_piece AND resumed_from IS NULL
 UNION ALL SELECT * FROM joined_pieces;

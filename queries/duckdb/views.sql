@@ -11,8 +11,8 @@ CREATE OR REPLACE MACRO scope_of(reasons, missing_taps, own_taps) AS CASE
 CREATE OR REPLACE VIEW versioned_records AS
 SELECT * EXCLUDE (filename)
         REPLACE (scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps) AS partial_scope),
-    filename NOT IN (SELECT file_name FROM parquet_schema(getvariable('records')) WHERE name = 'resumed_from')
-        AS version_1
+    filename IN (SELECT file_name FROM parquet_schema(getvariable('records'))
+        GROUP BY file_name HAVING NOT bool_or(name = 'resumed_from')) AS version_1
 FROM (
     FROM read_parquet(getvariable('records'), union_by_name = true, filename = true)
     UNION ALL BY NAME SELECT NULL::TIMESTAMPTZ AS resumed_from, NULL::VARCHAR AS partial_scope WHERE false
@@ -70,7 +70,7 @@ CREATE OR REPLACE MACRO visibility_of(taps) AS ['none', 'one', 'several'][least(
 
 -- One row per connection, as `crosstap records --joined` gives it. docs/sink.md has each column's rule.
 CREATE OR REPLACE VIEW connections AS
-WITH resumed AS (
+WITH resumed AS MATERIALIZED (
     SELECT (client_ip, client_port, server_ip, server_port, resumed_from) AS identity
     FROM records WHERE resumed_from IS NOT NULL
 ), version_2 AS NOT MATERIALIZED (
@@ -138,7 +138,8 @@ WITH resumed AS (
     FROM ranked GROUP BY client_ip, client_port, server_ip, server_port, began
 )
 -- Most connections are one record, and grouping them would take most of the time and memory.
-SELECT * EXCLUDE (began, is_piece), 1::BIGINT AS pieces FROM version_2 WHERE NOT is_piece
+-- Each scan lists the files anew. A later piece that `resumed` lacks has come since the query began.
+SELECT * EXCLUDE (began, is_piece), 1::BIGINT AS pieces FROM version_2 WHERE NOT is_piece AND resumed_from IS NULL
 UNION ALL BY NAME
 SELECT * EXCLUDE (late_answer) REPLACE (
     if(handshake IN ('unanswered', 'half_open'), coalesce(late_answer, handshake), handshake) AS handshake,

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use crosstap_export::{Exporter, seal};
-use crosstap_record::{Direction, Handshake, PartialScope};
+use crosstap_record::{Direction, Handshake, PartialScope, Record};
 use crosstap_report::JoinLimits;
 use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_testkit::{DuckDb, PushWhole, RecordMaker, find_program};
@@ -77,6 +77,42 @@ async fn the_views_join_a_sink_of_both_versions_as_the_look_up_does() {
 #[tokio::test]
 async fn the_views_join_across_the_upgrade_as_the_look_up_does() {
     check_connections(&Fixture::upgraded(), Versions::Both).await;
+}
+
+#[tokio::test]
+async fn the_views_count_a_connection_once_while_its_later_piece_arrives() {
+    const CONNECTIONS: usize = 300;
+    let fixture = Fixture::empty();
+    let file = |name: &str, records: &[Record]| {
+        let mut exporter = Exporter::new(fixture.labels.clone());
+        records.iter().for_each(|record| exporter.push_whole(record));
+        seal(name, vec![exporter.cut()])
+    };
+    let first_piece = |record: &Record| Record { resumed_from_us: None, ..record.clone() };
+    let first_pieces: Vec<_> = fixture.records[..CONNECTIONS].iter().map(first_piece).collect();
+    fixture.publish(&file("first", &first_pieces)).await;
+    let count = "SELECT count(*) AS count FROM connections";
+    let engines: [&(dyn Fn() -> Option<Vec<Value>> + Sync); 2] =
+        [&|| ask_duckdb(&fixture, count), &|| ask_clickhouse(&fixture, Versions::One, count)];
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| {
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            for (number, first) in first_pieces.iter().enumerate() {
+                let (resumed_from_us, time_us) = (Some(first.first_seen_us), first.last_seen_us + 1);
+                let later = Record {
+                    resumed_from_us,
+                    first_seen_us: time_us,
+                    last_seen_us: time_us,
+                    ..first.clone()
+                };
+                runtime.block_on(fixture.publish(&file(&format!("later{number}"), &[later])));
+                std::thread::sleep(std::time::Duration::from_millis(20));
+            }
+        });
+        for ask in engines.iter().cycle().take_while(|_| !writer.is_finished()) {
+            ask().inspect(|rows| assert_eq!(rows[0]["count"], CONNECTIONS));
+        }
+    });
 }
 
 #[tokio::test]
