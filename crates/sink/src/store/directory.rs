@@ -13,7 +13,7 @@ use std::path::PathBuf;
 use std::time::SystemTime;
 
 use crosstap_export::ExportFile;
-use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use super::{Entries, is_hidden};
@@ -185,6 +185,10 @@ fn write_file(root: &File, path: &str, bytes: &[u8]) -> io::Result<()> {
     written
         .and_then(|()| Ok(rustix::fs::renameat(&folder, &staged, &folder, name)?))
         .inspect_err(|_| _ = rustix::fs::unlinkat(&folder, &staged, AtFlags::empty()))?;
+    // Its time says when it appeared, which a slow sync puts off. Another writer may have replaced or removed it.
+    let now = Timespec { tv_sec: 0, tv_nsec: rustix::fs::UTIME_NOW };
+    let times = Timestamps { last_access: now, last_modification: now };
+    _ = rustix::fs::utimensat(&folder, name, &times, AtFlags::empty());
     Ok(rustix::fs::fsync(&folder)?)
 }
 

@@ -59,6 +59,16 @@ async fn a_file_that_is_written_again_tells_how_long_it_has_been_there() {
 }
 
 #[tokio::test]
+async fn a_file_is_dated_by_when_it_appeared_and_not_by_when_its_writing_began() {
+    let dir = tempfile::tempdir().unwrap();
+    let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+    for _ in 0..20 {
+        sink.put("a", vec![0; 4 << 20].into()).await.unwrap();
+        assert!(sink.modified("a").await.unwrap() >= dir.path().metadata().unwrap().modified().unwrap());
+    }
+}
+
+#[tokio::test]
 async fn an_s3_prefix_is_a_sink() {
     let Some(server) = S3Server::start() else { return };
     let address = format!("s3://{}/some/prefix/", S3Server::BUCKET);
