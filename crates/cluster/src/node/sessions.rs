@@ -231,7 +231,7 @@ impl TapSession {
             let finish = end.map(|end| TapChange::Finish { feed: hello.feed, end });
             finish.or(goes_on.then_some(TapChange::Resume { feed: hello.feed }))
         } else {
-            Some(TapChange::Admit { feed: hello.feed, live: hello.live })
+            Some(TapChange::Join { feed: hello.feed, live: hello.live })
         };
         self.waiting = change.and(Some(waiting));
         if let Some(change) = change

@@ -190,12 +190,8 @@ impl ClusterState {
         }
         match change {
             TapChange::Register { feed, live } => self.register(id, feed, live),
-            TapChange::Admit { feed, live: true } => self.admit_live(id, feed),
-            TapChange::Admit { feed, live: false } => {
-                if !self.has_live_tap() {
-                    self.register(id, feed, false);
-                }
-            }
+            TapChange::Admit { feed, live } => self.admit(id, feed, live),
+            TapChange::Join { feed, live } => self.join(id, feed, live),
             TapChange::Finish { feed, end } => {
                 if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
                     let tap = self.changed_tap_mut(id);
@@ -224,6 +220,33 @@ impl ClusterState {
     /// can be none beside it.
     pub fn has_live_tap(&self) -> bool {
         self.taps.iter().any(Tap::is_live)
+    }
+
+    fn join(&mut self, id: TapId, feed: u64, live: bool) {
+        let (lowest_us, version) = (self.lowest_position_us(), self.version);
+        let has_finished = |tap: &Tap| tap.feed.is_some() && !tap.broken && !tap.retired;
+        // Taps that `replay` has begun a run without stay out of it.
+        let is_first = self.taps.iter().all(|tap| tap.is_over(lowest_us));
+        let begins_a_run = is_first && has_finished(&self.taps[usize::from(id)]);
+        self.admit(id, feed, live);
+        let Tap { from_us, until_us, .. } = self.taps[usize::from(id)];
+        for other in 0..self.taps.len() as TapId {
+            if begins_a_run
+                && until_us.is_none()
+                && other != id
+                && has_finished(&self.taps[usize::from(other)])
+            {
+                self.changed_tap_mut(other).reopen(from_us, version);
+            }
+        }
+    }
+
+    fn admit(&mut self, id: TapId, feed: u64, live: bool) {
+        if live {
+            self.admit_live(id, feed);
+        } else if !self.has_live_tap() {
+            self.register(id, feed, false);
+        }
     }
 
     fn admit_live(&mut self, id: TapId, feed: u64) {

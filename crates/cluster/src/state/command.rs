@@ -105,4 +105,7 @@ pub enum TapChange {
     Admit { feed: u64, live: bool },
     /// A recording that broke off is fed again, and now goes further.
     Resume { feed: u64 },
+    /// As `Admit`, which only logs of 0.4.0 and before hold. If the tap had finished, so that its feed begins a new
+    /// run, the other taps that had finished are waited for again too.
+    Join { feed: u64, live: bool },
 }

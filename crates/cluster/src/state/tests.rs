@@ -182,3 +182,23 @@ fn a_live_feed_ends_the_wait_for_a_recording_that_announced_its_end_and_never_se
     (0..2).for_each(|_| drop(cluster.change_tap_now(0, TapChange::Admit { feed: 3, live: true })));
     assert_eq!(cluster.taps[0].feed, Some(Feed { id: 3, live: true, took_over: true }));
 }
+
+#[test]
+fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
+    let end = crosstap_protocol::messages::FeedEnd { until_us: SECOND, broken: false, missing_from_us: None };
+    for live in [false, true] {
+        let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+        cluster.change_tap_now(0, TapChange::Finish { feed: cluster.taps[0].feed.unwrap().id, end });
+        let finished = cluster.taps[0].clone();
+        cluster.taps = vec![finished.clone(), finished.clone(), Tap { retired: true, ..finished }].into();
+        let is_awaited =
+            |cluster: &ClusterState| Vec::from_iter(cluster.taps.iter().map(|tap| tap.until_us.is_none()));
+        cluster.change_tap_now(0, TapChange::Join { feed: cluster.taps[0].feed.unwrap().id, live });
+        assert_eq!(is_awaited(&cluster), [false; 3], "the same file again");
+        cluster.change_tap_now(0, TapChange::Join { feed: 77, live });
+        assert_eq!(is_awaited(&cluster), [true, true, false]);
+        cluster.change_tap_now(1, TapChange::Join { feed: 78, live });
+        assert_eq!(cluster.taps[1].feed, Some(Feed { id: 78, live, took_over: false }));
+        assert_eq!(cluster.taps[1].from_us, cluster.taps[0].from_us);
+    }
+}
