@@ -273,3 +273,15 @@ fn loss_between_taps_is_found_on_a_short_path_that_reorders() {
     let found = [direction.lost_between_taps, direction.lost_after_tap, direction.unclassified];
     assert_eq!((direction.retransmissions, found), (Some(1), [Some(1), Some(0), Some(0)]));
 }
+
+/// They had passed the first tap before the capture began.
+#[test]
+fn acks_that_only_the_second_tap_in_series_shows_at_the_start_are_no_copies() {
+    for (headers, missed) in [Headers::Ids, Headers::Timestamps].into_iter().flat_map(|h| [(h, 3), (h, 15)]) {
+        let sent_ms = |count: u32| f64::from(count) * 0.25 + if count < 20 { 0.0 } else { 25.0 };
+        let acks = dressed((0..40).map(|count| ack(sent_ms(count), count + 1)).collect(), headers);
+        let second = acks.iter().map(|sighting| sighting.routed(C, 11.0));
+        let found = record(&acks[missed..].iter().copied().chain(second).collect::<Vec<_>>());
+        assert_eq!(found.c2s.packets + found.s2c.packets, 40, "{headers:?}, {missed}");
+    }
+}

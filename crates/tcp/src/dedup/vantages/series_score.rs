@@ -89,8 +89,15 @@ impl Vantages {
         }
         if self.in_series() {
             // The trailing ACKs were copies after all. This sighting is left out: the caller counts it.
-            let earlier = std::mem::take(&mut acks.trailing).saturating_sub(1);
-            self.copies = self.copies.wrapping_add(if before <= 0 { earlier.into() } else { 0 });
+            let earlier = u64::from(std::mem::take(&mut acks.trailing).saturating_sub(1));
+            if before <= 0 {
+                // But it has no more copies than the others had packets. The rest passed them before the capture began.
+                let elsewhere = sender.sightings.saturating_sub(self.copies).saturating_sub(earlier);
+                let earlier = earlier.min(elsewhere.saturating_sub(1));
+                self.copies = self.copies.wrapping_add(earlier);
+                let pending = &mut self.list[sighting.at].pending_copies;
+                *pending = u32::try_from(elsewhere - earlier).map_or(*pending, |left| left.min(*pending));
+            }
         }
         let acks = if self.series_score.is_proof() { AckEvidence::default() } else { acks };
         if self.extras.is_some() || acks != AckEvidence::default() {
