@@ -25,6 +25,8 @@ pub(crate) struct NodeClocks {
     started_at: Option<SteadyTime>,
     /// The last vote had other clocks, at least half of the live taps' among them, and none disagreed.
     is_undisputed: bool,
+    /// A tap has been heard that had no part in the last vote.
+    pub has_new_clock: bool,
     nodes: BTreeMap<NodeId, RemoteClock>,
     taps: BTreeMap<LinkId, RemoteClock>,
 }
@@ -42,6 +44,7 @@ impl NodeClocks {
     }
 
     pub fn handle_tap(&mut self, link: LinkId, sample: Option<ClockSample>, now: SteadyTime) {
+        self.has_new_clock |= sample.is_some() && !self.taps.contains_key(&link);
         follow(&mut self.taps, link, sample, now);
     }
 
@@ -72,8 +75,7 @@ impl NodeClocks {
             taps: taps.take(TAPS_PASSED_ON).collect(),
             node_count: crate::copy_rule::count_nodes(cluster),
             position_us: cluster.highest_position_us(),
-            awaits_taps: self.started_at.is_some_and(|started_at| now < started_at + RECONNECT_US)
-                && self.taps.len() < expected.count(),
+            awaits_taps: self.is_new(now) && self.taps.len() < expected.count(),
         })
     }
 
@@ -95,10 +97,13 @@ impl NodeClocks {
             previous_us: None,
         };
         let sources: Vec<_> = sources.collect();
+        self.has_new_clock = false;
         self.voted = vote(&sources, &tie_breakers).map(|winner| (winner.time_us, now));
         if sources.len() > 1 {
             // While taps are silent, a clock that is behind catches up with what is committed, and would win a tie.
+            // But the first few clocks that a new node hears must not decide a tie.
             let previous_us = self.compared.map(|(time_us, at)| time_us.saturating_add(now - at));
+            let previous_us = previous_us.filter(|_| !self.is_new(now));
             let winner = vote(&sources, &TieBreakers { previous_us, ..tie_breakers });
             self.compared = winner.map(|winner| (winner.time_us, now));
         }
@@ -112,7 +117,12 @@ impl NodeClocks {
 
     /// Whether a node that has only just started need not wait for more clocks.
     pub fn is_known_early(&self, now: SteadyTime) -> bool {
-        self.is_undisputed && self.started_at.is_some_and(|started_at| now < started_at + RECONNECT_US)
+        self.is_undisputed && self.is_new(now)
+    }
+
+    /// Whether the other hosts may not have had time to connect since the node started.
+    fn is_new(&self, now: SteadyTime) -> bool {
+        self.started_at.is_some_and(|started_at| now < started_at + RECONNECT_US)
     }
 
     /// The wall clock by which deadlines begin and end. While the node hears no other clock, it runs on from the last

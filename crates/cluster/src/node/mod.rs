@@ -18,6 +18,7 @@ mod outcomes;
 mod refusals;
 mod replicate;
 mod report;
+mod retirement;
 mod scrub;
 mod sessions;
 mod shards;
@@ -43,6 +44,7 @@ use outbox::Outbox;
 use outcomes::OutcomeWatch;
 use refusals::Refusals;
 use replicate::SlowDisks;
+pub use retirement::Retirement;
 use sessions::{RegisteredFeed, TapSessions};
 use shards::Shards;
 use waits::Waits;
@@ -181,7 +183,13 @@ impl Node {
                     cx.emit(Output::ToTap { link, message: ToTap::Clocks(clocks) });
                 }
             }
-            Input::FromTap { link, message } => self.handle_tap(link, message),
+            Input::FromTap { link, message } => {
+                self.handle_tap(link, message);
+                // A tap's slices follow its first heartbeat at once, and their commit dates its deadlines by the vote.
+                if self.clocks.has_new_clock {
+                    self.clocks.vote(&self.cx.cluster, now);
+                }
+            }
             Input::TapSending { link } => self
                 .sessions
                 .registered(link)

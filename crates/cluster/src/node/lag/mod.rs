@@ -21,7 +21,7 @@ use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_slice::Grid;
 use crosstap_timing::{
     DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US,
-    SILENT_US, SteadyTime,
+    SECOND, SILENT_US, SteadyTime,
 };
 use holds::Holds;
 use transit::Transit;
@@ -30,6 +30,8 @@ use transit::Transit;
 const PASSES_KEPT: usize = 1 << 14;
 /// At how many of its open records' batches a commit looks for the least lag.
 const LAG_SAMPLES: u64 = 32;
+/// While no tap is heard, a committed lag below this is put down to outages, and not to a replay of old traffic.
+const OLD_TRAFFIC_US: u64 = 3600 * SECOND;
 
 pub(super) struct LagTracker {
     pub max_lag_us: u64,
@@ -53,6 +55,8 @@ pub(super) struct LagTracker {
     /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
     /// what no tap has told. It includes the age of replayed traffic, and is committed with each shard.
     least_lag_us: Option<u64>,
+    /// The least that any shard was loaded with. The other grows if the cluster goes on without hearing a tap.
+    loaded_lag_us: Option<u64>,
 }
 
 /// A capture time, and when this node learnt of it.
@@ -88,7 +92,7 @@ pub(super) struct TapLag {
     watermark: Option<Observation>,
     holds: Holds,
     /// Whether the cluster was going on without it at the last review.
-    is_given_up: bool,
+    pub is_given_up: bool,
     /// How long the last heartbeat waited for this node's pause to end. The tap may have gone on meanwhile.
     paused_us: u64,
     transit: Transit,
@@ -162,6 +166,7 @@ impl LagTracker {
             passes,
             is_outrun: false,
             least_lag_us: None,
+            loaded_lag_us: None,
         }
     }
 
@@ -241,6 +246,22 @@ impl LagTracker {
     /// The present in capture time, if any open tap is known to be live.
     pub fn present_us(&self, now: SteadyTime) -> Option<u64> {
         self.present.map(|present| present.advanced_to(now))
+    }
+
+    /// What the live taps would stamp on a packet now, heard or not. It is `wall_us`, unless all trail that by more than
+    /// `max-lag`, as a replay of old traffic does.
+    pub fn capture_time_us(&self, cluster: &ClusterState, now: SteadyTime, wall_us: u64) -> Option<u64> {
+        let open = self.taps.iter().zip(cluster.taps.iter());
+        let open = open.filter(|(_, tap)| !tap.is_over(cluster.lowest_position_us()));
+        let Some(heard_us) = open.filter_map(|(lag, _)| Some(lag.watermark?.advanced_to(now))).max() else {
+            let lag_us = self.loaded_lag_us.into_iter().chain(self.least_lag_us).min()?;
+            return Some(if lag_us < OLD_TRAFFIC_US { wall_us } else { wall_us.saturating_sub(lag_us) });
+        };
+        // Taps that the shards have left behind are of another age than the one that was committed.
+        let is_same_age = heard_us + self.step_us + RECONNECT_US >= cluster.highest_position_us();
+        let lag_us = self.least_lag_us.filter(|_| is_same_age).unwrap_or(u64::MAX);
+        let lag_us = lag_us.min(wall_us.saturating_sub(heard_us));
+        Some(if lag_us <= self.max_lag_us { wall_us } else { wall_us - lag_us })
     }
 
     /// Whether a tap has shown how long this node was away, or has had time to.
@@ -362,6 +383,7 @@ impl LagTracker {
     /// Takes in the least lag that a loaded shard was committed with.
     pub fn inherit_least_lag(&mut self, lag_us: Option<u64>) {
         self.least_lag_us = self.least_lag_us.into_iter().chain(lag_us).min();
+        self.loaded_lag_us = self.loaded_lag_us.into_iter().chain(lag_us).min();
     }
 
     /// When a punctual tap's watermark passes a packet: at the end of its batch.
@@ -394,7 +416,9 @@ impl LagTracker {
         self.is_present_fresh |=
             self.taps.iter().any(|lag| lag.watermark.is_some_and(|own| own.at >= self.awake_since));
         // The next live feed may be a replay of another age.
-        self.least_lag_us = self.least_lag_us.filter(|_| self.present.is_some());
+        if self.present.is_none() {
+            (self.least_lag_us, self.loaded_lag_us) = (None, None);
+        }
         self.note_pass(cluster, highest_us, now);
         open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now)).collect()
     }
@@ -418,9 +442,16 @@ impl LagTracker {
             |own: &Observation| own.advanced_to(now) + self.step_us + RECONNECT_US >= position_us;
         // When the last current tap falls silent, the present runs on until its records are out.
         let runs_on_us = self.max_lag_us + DEFAULT_IDLE_TIMEOUT_US + EXPORT_ALLOWANCE_US;
-        let any_current = watermarks.clone().any(|own| is_current(&own) && now - own.at <= runs_on_us);
+        // So it does if no such tap has been heard. A shard that is stuck gains nothing by that.
+        let has_open_records = cluster.shards().any(|(id, shard)| {
+            shard.chain.last().is_some_and(|delta| delta.open_connections > 0)
+                && shard.position_us + self.max_lag_us >= position_us
+                && !cluster.stopped.contains_key(&id)
+        });
+        let runs_on =
+            has_open_records || watermarks.clone().any(|own| is_current(&own) && now - own.at <= runs_on_us);
         let recent =
-            watermarks.filter(|own| now - own.at <= self.max_lag_us && (is_current(own) || !any_current));
+            watermarks.filter(|own| now - own.at <= self.max_lag_us && (is_current(own) || !runs_on));
         let observation = |capture_us| Observation { capture_us, at: now };
         let heard = median(recent.map(|watermark| watermark.advanced_to(now))).map(observation);
         heard.or(self.present).or((position_us > 0).then(|| observation(position_us)))
