@@ -39,5 +39,11 @@ With a long `max-lag`, a cut of over 30 s now shows the late records that it alw
 **What is still a guess,** since nobody is left who knows. A node that has restarted dates by the least lag what a dead agent had sealed and a give-up that it did not see.
 It also leaves out an earlier backlog on a narrow link. These err towards late.
 
+**Still open for that reason.** `a_restart_of_all_nodes_just_after_a_give_up_moves_no_deadline` counts 117 late records where there is none, and is expected to fail. What is stored cannot tell:
+a tap that stalled and one that was killed at the same moment leave the same refused span and the same last give-up, yet their first give-ups were 21 s apart.
+The deltas of the wait itself are gone once the shard has caught up. A cure is to commit one more point with each shard, the open time whose deadline began latest after it, and that start.
+It would change the deltas' format for a figure that only `status` shows, so it was not made.
+
 **Tests.** In `node/lag/tests.rs`, `a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes` and those around it. In the simulator, `a_deadline_runs_while_a_capturing_tap_is_cut_off`
-and `a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline`. Random seeds now hold the count to the batch's end through cuts too. They date nothing before the first agents have started (seed 5,000,014).
+and `a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline`. Random seeds now hold the count to the batch's end through cuts too. They date nothing before the last of the first agents has started, since no watermark passes before that (seed 5,000,014).
+That start has an allowance of one heartbeat, in place of the usual three.

@@ -14,8 +14,9 @@ report them as published. So each process wrote them again, and the last one's t
 A new node reports at once when it has heard other clocks, those of at least half of the live taps among them, and all are within 0.3 s of the vote.
 Otherwise it waits as before. The tester's runs, with one node and with three, now count none late.
 
-## Not covered
-Restarts that are too quick to hear the taps, or beside a wrong clock, and a node that dies between an upload and its report.
+## Covered later
+Restarts that are too quick to hear the taps, or beside a wrong clock, and a node that dies between an upload and its report, all lead to a second upload.
+That is now [dated by the first](late-for-a-second-upload.md). With a clock that is 0.4 s or a minute off, `nodes_that_restart_over_and_over_count_none_late_beside_a_wrong_clock` counts none.
 
 ## Tests
 `lateness::tests::nodes_that_restart_over_and_over_count_their_files_from_their_first_upload` in the simulator, which counted 469 late records

@@ -53,7 +53,7 @@ It fails as `SilentlyWrong`, on 6bbc475 and a72db07. All taps read recordings. O
 [seed 1701399](w15-silently-wrong-seeds.md), and the checker's fault.
 
 It now notes each time that all feeds had ended before a tap was added. Whether a shard reached such an end first is a race, so the one tracker is run for
-each possible history, and all of a key's records must fit one of them. Accepting `end_of_feed` for `idle` would have been looser, and would not cover the later packets,
+each possible history, and all of a shard's records must fit one of them. Accepting `end_of_feed` for `idle` would have been looser, and would not cover the later packets,
 which begin a new record. Seeds with one end are checked as before. The seed is in `seeds_that_found_bugs_pass`.
 
 ## The last runs

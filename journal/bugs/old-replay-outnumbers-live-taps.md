@@ -13,8 +13,10 @@ At first every live agent did, which failed the fault test's `tap-12s-late` and 
 
 **Result.** In the same run, commits were at most 2 s behind, nothing was late or dropped, and the replay exited with 1.
 
-**What stays.** If *all* running taps are behind the committed time, the cluster waits until they reach it. Going on by the clock would refuse their packets for good,
-for example after all clocks were set back. While old taps run beside live ones, records name them as missing.
+**If all running taps are behind,** as after a restart or when an old replay takes the last live tap over, the cluster used to wait with its open connections. It now goes on until those are exported,
+which refuses up to `idle-timeout` more of the taps' time. After that it waits, and holds nothing up: going on by the clock would refuse their packets for good. It never goes beyond the nodes' clocks,
+so if those were all set back, the way out is `reset-time`.
+While old taps run beside live ones, records name them as missing.
 
-**Tests.** `taps_far_behind_the_committed_time_are_given_up_on_however_many_they_are`, `most_taps_may_trail_the_committed_time_by_less_than_max_lag_and_all_by_any_time` and
+**Tests.** `open_connections_are_not_kept_waiting_for_taps_that_are_all_far_behind_them`, which was seen to fail first, `taps_far_behind_the_committed_time_are_given_up_on_however_many_they_are`, `most_taps_may_trail_the_committed_time_by_less_than_max_lag_and_all_by_any_time` and
 `a_live_replay_of_which_every_packet_is_refused_fails`.

@@ -7,7 +7,7 @@
 **Cause.** The input did last beyond the SYN's timeout, by 0.18 s, and a shard had closed it so. Then the tap that had finished last was retired,
 which moved the end of all feeds back. The reference took that later state, and allowed for it only if the retired tap still ended last.
 
-**Fix.** A key's records may also equal those of a tracker that ran to the end that was withdrawn. The product is unchanged. A first version
+**Fix.** A shard's records may also all equal those of a tracker that ran to the end that was withdrawn. The product is unchanged. A first version
 used the check's allowance for an end in the past. A tester of the fixes found that too wide: it also loosened the comparison of reports.
 
 Seed 730113 failed as `NeedlesslyPartial` on 0.3.0, and passes since the same day's fixes to the reckoning of lag. Which of them cured it was not

@@ -9,6 +9,9 @@ of them, since the shards were waiting. The check of 0.3.0 allowed for that in c
 
 **Fix.** The allowance is back, for cuts only. The product is unchanged, and all five pass.
 
+A review found that allowance too wide: it moved the deadline's start for every earlier record, whatever the order did to its timeout. Now it moves no start, so the worst delay has no allowance.
+A record is only let off as late if it also kept the timeout that it had before the order. That is stricter than 0.3.0's check.
+
 **Cost.** None.
 
 **Tests.** `seeds_that_found_bugs_pass`.

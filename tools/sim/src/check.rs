@@ -9,13 +9,14 @@ use crosstap_export::layout::RecordPath;
 use crosstap_packet::FlowKey;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
-use crosstap_slice::runs;
+use crosstap_slice::{Sharding, runs};
 use crosstap_verify::{Closings, earlier_tries_us, early_pieces_add_up, exposure_us, is_in_reference};
 
-use crate::deadlines::Deadlines;
+use crate::deadlines::{Deadlines, worst};
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
 use crate::reference::Reference;
 use crate::summaries::is_inherent;
+use crate::workload::HASH_KEY;
 use crate::world::World;
 
 #[derive(Debug)]
@@ -24,6 +25,8 @@ pub enum Violation {
     Miscounted(String),
     Duplicate(String),
     Late(String),
+    /// As `Late` or `LateSummary`, by an open bug. Every other check has passed.
+    LateForASite(String),
     /// The summaries differ from the records, or from those of the run without faults.
     Misbooked(String),
     LateSummary(String),
@@ -80,8 +83,9 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
     let times_us =
         exported.values().flatten().map(|(r, at_us)| (r.last_seen_us, world.capture_time_us(*at_us)));
     crate::lateness::none_is_uncounted(world, times_us)?;
-    world.figures.worst_delay_us = records_are_on_time(world, &exported)?;
-    crate::summaries::check(world, &records().collect::<Vec<_>>(), &closings, &reference)
+    let on_time = records_are_on_time(world, &exported);
+    let summaries = crate::summaries::check(world, &records().collect::<Vec<_>>(), &closings, &reference);
+    worst([on_time, summaries].into_iter().filter_map(Result::err))
 }
 
 /// Call it after each change of the taps, with what they were `before`.
@@ -169,10 +173,16 @@ fn whole_records_are_right(
     no_whole_record_lacks_part_of_a_tap(world, reference, exported)?;
     let Reference { records, with_earlier_ends, undecided, ends_in_the_past, .. } = reference;
     let (usual, others) = (by_key(records), Vec::from_iter(with_earlier_ends.iter().map(|all| by_key(all))));
-    for (key, records) in exported.iter().filter(|(key, _)| !undecided.contains(key)) {
-        let records: Vec<_> = records.iter().map(|(record, _)| record).collect();
+    let sharding = Sharding::new(HASH_KEY, world.scenario.layout.shards);
+    // All of a shard's keys have the same history.
+    for shard in 0..world.scenario.layout.shards {
+        let keys =
+            exported.iter().filter(|(key, _)| sharding.shard_of(key) == shard && !undecided.contains(key));
         let compare = |right: &BTreeMap<_, Vec<_>>| {
-            compare(&records, right.get(key).map_or(&[][..], Vec::as_slice), *ends_in_the_past)
+            keys.clone().try_for_each(|(key, records)| {
+                let records: Vec<_> = records.iter().map(|(record, _)| record).collect();
+                compare(&records, right.get(key).map_or(&[][..], Vec::as_slice), *ends_in_the_past)
+            })
         };
         if !others.iter().any(|other| compare(other).is_ok()) {
             compare(&usual)?;
@@ -279,14 +289,15 @@ fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Viola
     Ok(())
 }
 
-fn records_are_on_time(world: &World, exported: &Exported) -> Result<u64, Violation> {
-    let Some(deadlines) = Deadlines::of(world) else { return Ok(0) };
-    let (deadline, mut worst_us) = (world.deadline(), 0);
+fn records_are_on_time(world: &mut World, exported: &Exported) -> Result<(), Violation> {
+    let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
+    let (deadline, mut worst_us, mut violations) = (world.deadline(), 0, Vec::new());
     for (record, arrived_us) in exported.values().flatten() {
-        let allowed_us = deadline.allowed_us(record.last_seen_us);
-        let late = |delay_us| Violation::Late(format!("{delay_us} us after its deadline began: {record:?}"));
-        worst_us =
-            worst_us.max(deadlines.delay_us(record.last_seen_us, allowed_us, *arrived_us).map_err(late)?);
+        match deadlines.delay_us(record.last_seen_us, deadline.allowed_us(record.last_seen_us), *arrived_us) {
+            Ok(delay_us) => worst_us = worst_us.max(delay_us),
+            Err(overdue) => violations.push(overdue.into_violation(Violation::Late, &format!("{record:?}"))),
+        }
     }
-    Ok(worst_us)
+    world.figures.worst_delay_us = worst_us;
+    worst(violations)
 }

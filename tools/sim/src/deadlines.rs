@@ -8,6 +8,7 @@ use std::ops::Range;
 use crosstap_timing::SECOND;
 use crosstap_verify::DEADLINE_US;
 
+use crate::Violation;
 use crate::gaps::UNCOMMITTED_US;
 use crate::scenario::Kind;
 use crate::silence::{LINK_TIMEOUT_US, Silence};
@@ -24,6 +25,31 @@ const OVERDUE_US: u64 = 5 * SECOND;
 const TRANSIT_US: u64 = SECOND / 10;
 /// The default `max-lag`, and a second to go on without the tap.
 const DEFAULT_WAIT_US: u64 = 25 * SECOND;
+
+pub struct Overdue {
+    pub delay_us: u64,
+    /// It has the marks of the open bug in journal/bugs/refused-within-max-lag.md.
+    pub waited_for_a_site: bool,
+}
+
+impl Overdue {
+    /// `violation` makes the one for any other cause.
+    pub fn into_violation(self, violation: fn(String) -> Violation, what: &str) -> Violation {
+        let text = format!("{} us after its deadline began: {what}", self.delay_us);
+        match self.waited_for_a_site {
+            true => Violation::LateForASite(format!("records waited for the site, one until {text}")),
+            false => violation(text),
+        }
+    }
+}
+
+/// The first of these, but one of the open bug only if there is no other.
+pub fn worst(violations: impl IntoIterator<Item = Violation>) -> Result<(), Violation> {
+    violations
+        .into_iter()
+        .min_by_key(|violation| matches!(violation, Violation::LateForASite(_)))
+        .map_or(Ok(()), Err)
+}
 
 pub struct Deadlines<'a> {
     world: &'a World<'a>,
@@ -79,7 +105,7 @@ impl<'a> Deadlines<'a> {
     }
 
     /// The delay of something that happened at `time_us`. It is an error if it is over `allowed_us`.
-    pub fn delay_us(&self, time_us: u64, allowed_us: u64, arrived_us: u64) -> Result<u64, u64> {
+    pub fn delay_us(&self, time_us: u64, allowed_us: u64, arrived_us: u64) -> Result<u64, Overdue> {
         let (passed_us, arrived_us) = (self.passed_us(time_us), self.world.capture_time_us(arrived_us));
         let delay_us = arrived_us.saturating_sub(self.start_us(time_us));
         let late_us = delay_us.saturating_sub(allowed_us);
@@ -89,9 +115,13 @@ impl<'a> Deadlines<'a> {
         if late_us == 0 {
             return Ok(delay_us);
         }
-        let is_excused = self.was_just_ordered(time_us, arrived_us)
-            || self.was_lost_with_a_site(passed_us, allowed_us, arrived_us);
-        if is_excused { Ok(0) } else { Err(delay_us) }
+        if self.was_just_ordered(time_us, arrived_us) {
+            return Ok(0);
+        }
+        Err(Overdue {
+            delay_us,
+            waited_for_a_site: self.was_lost_with_a_site(passed_us, allowed_us, arrived_us),
+        })
     }
 
     fn was_held_by_an_outage(&self, arrived_us: u64, late_us: u64) -> bool {
@@ -116,16 +146,16 @@ impl<'a> Deadlines<'a> {
     }
 
     /// What a site's nodes had not committed is in no table, and has to wait for the site's taps. Only a short idle
-    /// timeout or a long `max-lag` makes it late.
+    /// timeout or a long `max-lag` makes it late. This only names the cause, and excuses nothing.
     fn was_lost_with_a_site(&self, passed_us: u64, allowed_us: u64, arrived_us: u64) -> bool {
         let cuts = self.world.scenario.faults.iter().filter(|fault| fault.kind == Kind::CutSite);
         cuts.map(|cut| self.world.capture_time_us(cut.at_us)).any(|cut_us| {
-            let excuses = |wait_us: &Range<u64>| {
+            let explains = |wait_us: &Range<u64>| {
                 wait_us.contains(&cut_us)
                     && (allowed_us < DEADLINE_US || wait_us.end > cut_us + DEFAULT_WAIT_US)
                     && arrived_us < wait_us.end + OVERDUE_US
             };
-            (cut_us - UNCOMMITTED_US..cut_us).contains(&passed_us) && self.waits_us.iter().any(excuses)
+            (cut_us - UNCOMMITTED_US..cut_us).contains(&passed_us) && self.waits_us.iter().any(explains)
         })
     }
 }

@@ -76,7 +76,7 @@ impl World<'_> {
     fn resend(&mut self, call: Call, again: impl FnOnce(Call) -> Event) {
         let wait_us = call.held_us + RESEND_US;
         let held_us = call.held_us + wait_us;
-        if held_us < STORE_TIMEOUT_US && !self.has_died(call.from) {
+        if self.scenario.stores_outlast_cuts && held_us < STORE_TIMEOUT_US && !self.has_died(call.from) {
             return self.schedule(wait_us, again(Call { held_us, ..call }));
         }
         let failure = Input::Stored { request: call.request, synced: false };

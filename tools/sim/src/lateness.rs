@@ -28,34 +28,44 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
     }
     let (deadlines, gaps) = (Deadlines::new(world), possible_gaps(world));
     let start_us = |seen_us| {
-        // An order can shorten the timeout of a record that was exported before it.
-        let orders = world.backdated_orders_us().filter(|us| !us.is_empty() && seen_us < us.start);
         if are_taps_spared {
-            // Only a tap that is out of reach has records exported before the time that an order is dated to.
-            let orders = orders.filter(|_| scenario.faults.iter().any(|fault| cuts_taps(fault.kind)));
-            return orders.map(|us| us.end).fold(scenario.layout.ceil(seen_us + 1), u64::max);
+            return scenario.layout.ceil(seen_us + 1);
         }
         // The cluster counts from when it gave a tap up, which is within that tap's gap.
         let absences =
             gaps.iter().filter(|gap| gap.give_up_from_us.is_some() && gap.span_us.start <= seen_us);
         let heard_us = deadlines.start_us(seen_us) + SECOND / 4;
-        absences.map(|gap| gap.span_us.end).chain(orders.map(|us| us.end)).fold(heard_us, u64::max)
+        absences.map(|gap| gap.span_us.end).fold(heard_us, u64::max)
     };
-    // The first agents start within a second of the traffic, and a wrong clock can stamp a packet before that.
+    // No watermark passes anything before the last of the first agents has started, up to a second into the traffic.
     let starts_us =
         world.agents.iter().map(|agent| agent.started_us).filter(|&us| us <= TRAFFIC_STARTS_US + SECOND);
-    let fed_us = world.capture_time_us(starts_us.fold(TRAFFIC_STARTS_US, u64::max));
-    let start_us = |seen_us| {
+    let fed_us = world.capture_time_us(starts_us.max().unwrap_or(0));
+    let error_us = 2 * HEARTBEAT_US + SECOND / 4;
+    let latest_start_us = |seen_us| {
         // In a lull, a busy tap's watermark waits to see whether its mirror has gone dark.
         let held = world.agents.iter().flat_map(|agent| &agent.held_us);
         let released_us = held.filter(|(batch_us, _)| batch_us.contains(&seen_us)).map(|&(_, at_us)| at_us);
-        released_us.fold(start_us(seen_us), u64::max).max(fed_us)
+        // A wrong clock can stamp a packet before there was any traffic.
+        let start_us =
+            released_us.fold(start_us(seen_us), u64::max).max(world.capture_time_us(TRAFFIC_STARTS_US));
+        (start_us + error_us).max(fed_us + HEARTBEAT_US)
     };
-    let error_us = 2 * HEARTBEAT_US + SECOND / 4;
-    let least = expected(
-        world,
-        times_us.map(|(seen_us, at_us)| (seen_us, at_us.saturating_sub(start_us(seen_us) + error_us))),
-    );
+    // Only a tap that holds the shards up has records exported before the time that an order is dated to.
+    let may_be_early = !are_taps_spared || scenario.faults.iter().any(|fault| cuts_taps(fault.kind));
+    let (deadline, earlier) = (world.deadline(), world.deadlines_before_backdated_orders());
+    let least = times_us.fold((0, 0), |(late, worst_us), (seen_us, at_us)| {
+        let (delay_us, allowed_us) =
+            (at_us.saturating_sub(latest_start_us(seen_us)), deadline.allowed_us(seen_us));
+        // A record that was exported before an order shortened its timeout is held to the one that it had then.
+        let was_in_time =
+            earlier.iter().any(|(from_us, then)| seen_us < *from_us && delay_us <= then.allowed_us(seen_us));
+        let may_precede = world
+            .backdated_orders_us()
+            .any(|us| !us.is_empty() && seen_us < us.start && at_us <= us.end + allowed_us + error_us);
+        let is_late = delay_us > allowed_us && !(may_be_early && was_in_time && may_precede);
+        (late + u64::from(is_late), delay_us.max(worst_us))
+    });
     let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
     if late_records < least.0 || worst_delay_us < least.1 {
         return Err(Violation::UncountedLateness(format!(
@@ -64,14 +74,6 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
         )));
     }
     Ok(())
-}
-
-/// The number of late records and the worst delay, from each record's last packet and delay.
-fn expected(world: &World, delays_us: impl Iterator<Item = (u64, u64)>) -> (u64, u64) {
-    let deadline = world.deadline();
-    delays_us.fold((0, 0), |(late, worst_us), (seen_us, us)| {
-        (late + u64::from(us > deadline.allowed_us(seen_us)), worst_us.max(us))
-    })
 }
 
 #[cfg(test)]
@@ -102,6 +104,14 @@ mod tests {
         };
         scenario.tuning.outbox_bytes = u64::MAX;
         scenario
+    }
+
+    /// The number of late records and the worst delay, from each record's last packet and delay.
+    fn expected(world: &World, delays_us: impl Iterator<Item = (u64, u64)>) -> (u64, u64) {
+        let deadline = world.deadline();
+        delays_us.fold((0, 0), |(late, worst_us), (seen_us, us)| {
+            (late + u64::from(us > deadline.allowed_us(seen_us)), worst_us.max(us))
+        })
     }
 
     fn status(world: &World) -> Status {
@@ -172,6 +182,42 @@ mod tests {
         let mut scenario = scenario(&cuts);
         scenario.faults.iter_mut().for_each(|fault| fault.for_us = SECOND / 2);
         assert_eq!(late_records(&scenario, since_last_batch).0, 0);
+    }
+
+    #[test]
+    fn nodes_that_restart_over_and_over_count_none_late_beside_a_wrong_clock() {
+        let cuts = Vec::from_iter((25..55).step_by(3).map(|at| (Kind::PowerCut, at, 0)));
+        // The host is a node's, or has only a tap.
+        for (host, error_ms) in [(0, 400), (0, -400), (0, 60_000), (0, -60_000), (100, 400), (100, -400)] {
+            let mut scenario = scenario(&cuts);
+            scenario.faults.iter_mut().for_each(|fault| fault.for_us = SECOND / 2);
+            let (tap_hosts, error_us) = (vec![100, 101, 102], error_ms * 1000);
+            scenario.wrong_clock = Some(WrongClock { tap_hosts, host, error_us, span_us: 0..u64::MAX });
+            assert_eq!(late_records(&scenario, since_last_batch).0, 0, "host {host}, {error_ms} ms");
+        }
+    }
+
+    /// See journal/bugs/late-count-after-a-stall.md.
+    #[test]
+    #[should_panic(expected = "records that were on time count as late")]
+    fn a_restart_of_all_nodes_just_after_a_give_up_moves_no_deadline() {
+        let mut scenario = scenario(&[(Kind::TapStall, 20, 70), (Kind::PowerCut, 47, 14)]);
+        scenario.tuning.max_lag_us = 24 * SECOND;
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run_until(80 * SECOND).unwrap();
+        // No deadline of what was open began before the give-up.
+        let given_up_us = world.give_ups[0].at_us;
+        let after_us = given_up_us + 30 * SECOND;
+        for (_, (bytes, _)) in
+            world.sink.iter().filter(|(path, file)| path.ends_with(".parquet") && file.1 > after_us)
+        {
+            let is_new = |record: crosstap_record::Record| {
+                assert!(record.last_seen_us > world.capture_time_us(50 * SECOND))
+            };
+            decode_records(bytes.clone(), &mut Labels::default(), is_new).unwrap();
+        }
+        assert_eq!(world.raft.cluster.totals.late_records, 0, "records that were on time count as late");
     }
 
     #[test]

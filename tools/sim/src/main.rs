@@ -35,6 +35,11 @@ struct Timing {
     /// Use this commit interval in place of the default
     #[arg(long)]
     commit_ms: Option<u64>,
+    // Tries stores that arrive late. Off, since losing them is harder on the deadlines. Turn it on for a second run of
+    // the same seeds. The gain was not measured. See journal/bugs/seed-20309.md.
+    /// Let a short cut only hold stores up, and not lose them
+    #[arg(long)]
+    stores_outlast_cuts: bool,
 }
 
 impl Timing {
@@ -42,6 +47,7 @@ impl Timing {
         let mut scenario = Scenario::from_seed(seed);
         self.batch_ms.inspect(|ms| scenario.layout.step_us = ms * MILLISECOND);
         self.commit_ms.inspect(|ms| scenario.tuning.commit_interval_us = ms * MILLISECOND);
+        scenario.stores_outlast_cuts = self.stores_outlast_cuts;
         scenario
     }
 }

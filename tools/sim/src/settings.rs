@@ -54,9 +54,24 @@ impl World<'_> {
     }
 
     pub fn deadline(&self) -> Deadline {
+        self.deadline_after(&self.changes)
+    }
+
+    /// For each backdated order: the capture time from which it holds, and the deadline without it and later ones.
+    pub fn deadlines_before_backdated_orders(&self) -> Vec<(u64, Deadline)> {
+        let is_backdated = |(_, applied): &(usize, &AppliedChange)| {
+            applied.change.idle_timeout_us.is_some() && applied.from_us < self.capture_time_us(applied.at_us)
+        };
+        let orders = self.changes.iter().enumerate().filter(is_backdated);
+        orders
+            .map(|(index, applied)| (applied.from_us, self.deadline_after(&self.changes[..index])))
+            .collect()
+    }
+
+    fn deadline_after(&self, changes: &[AppliedChange]) -> Deadline {
         let mut deadline = Deadline::default();
         deadline.order_idle_timeout(0, self.scenario.rules.idle_timeout_us);
-        for &AppliedChange { change, from_us, .. } in &self.changes {
+        for &AppliedChange { change, from_us, .. } in changes {
             change
                 .idle_timeout_us
                 .into_iter()

@@ -9,7 +9,7 @@ use crosstap_slice::Sharding;
 use crosstap_verify::{Arrival, Closings, PacketTimes, Summaries};
 
 use crate::Violation;
-use crate::deadlines::Deadlines;
+use crate::deadlines::{Deadlines, worst};
 use crate::gaps::possible_gaps;
 use crate::reference::Reference;
 use crate::workload::{HASH_KEY, frames};
@@ -45,11 +45,10 @@ pub fn check(
     let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
     let arrivals =
         summaries.arrivals(records.iter().copied(), &packet_times(world), closings, &world.deadline());
-    arrivals.into_iter().try_for_each(|Arrival { time_us, arrived_us, allowed_us }| {
-        let late =
-            |delay_us| Violation::LateSummary(format!("what happened at {time_us} took {delay_us} us"));
-        deadlines.delay_us(time_us, allowed_us, arrived_us).map(drop).map_err(late)
-    })
+    worst(arrivals.into_iter().filter_map(|Arrival { time_us, arrived_us, allowed_us }| {
+        let overdue = deadlines.delay_us(time_us, allowed_us, arrived_us).err()?;
+        Some(overdue.into_violation(Violation::LateSummary, &format!("what happened at {time_us}")))
+    }))
 }
 
 /// It goes back to the frames, since a slice does not tell when each follower came.

@@ -218,12 +218,29 @@ fn two_split_votes_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connect
 
 #[test]
 fn a_node_may_lose_all_answers_to_its_stores_while_a_tap_falls_behind() {
+    cut_a_node_off_as_a_tap_falls_behind(true);
+}
+
+#[test]
+#[should_panic(expected = "the lost stores made records late")]
+fn a_nodes_links_may_all_go_dead_unnoticed_while_a_tap_falls_behind() {
+    cut_a_node_off_as_a_tap_falls_behind(false);
+}
+
+fn cut_a_node_off_as_a_tap_falls_behind(stores_outlast_cuts: bool) {
     let late_records = |at_ms| {
         let cut =
             Fault { at_us: at_ms * MILLISECOND, for_us: SECOND, ..fault(&(Kind::OneWay, Some(1), 0, 0)) };
         let faults = vec![fault(&(Kind::TapVeryLate, Some(0), 22, 1)), cut];
         let profile = "carrier,packets=20,data=30%,taps=3,pps=200,duration=50s".into();
-        let scenario = Scenario { sites: 3, profile, storm: true, faults, ..Scenario::calm(1, 3, 3, 6) };
+        let scenario = Scenario {
+            sites: 3,
+            profile,
+            storm: true,
+            faults,
+            stores_outlast_cuts,
+            ..Scenario::calm(1, 3, 3, 6)
+        };
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run().unwrap();
@@ -341,7 +358,6 @@ fn nor_is_a_tap_retired_so_while_no_tap_is_heard() {
 }
 
 #[test]
-#[should_panic(expected = "the retirement is dated before its order")]
 fn a_retirement_holds_from_its_order_though_the_cluster_trails_by_under_a_minute() {
     let scenario = scenario(600 * SECOND, vec![fault(&(Kind::TapStall, None, 15, 90))]);
     let workload = Workload::new(&scenario);
@@ -352,4 +368,50 @@ fn a_retirement_holds_from_its_order_though_the_cluster_trails_by_under_a_minute
         leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO).is_some();
     let is_current = world.raft.cluster.highest_position_us() > world.capture_time_us(50 * SECOND);
     assert!(is_refused || is_current, "the retirement is dated before its order");
+}
+
+/// Orders the first tap's retirement after so many seconds. Returns how many it took, and where the tap ends. The
+/// operator checks that it does not hold from before the order.
+fn retire(scenario: &Scenario, at: u64) -> Option<(u64, u64)> {
+    let workload = Workload::new(scenario);
+    let mut world = World::new(scenario, &workload, false);
+    world.run_until(at * SECOND).unwrap();
+    world.orders.push(Admin::RetireTap(workload.tap_names[0].clone()));
+    world.run_until((at + 30) * SECOND).unwrap();
+    let took_us = world.retired_us.get(&0)? - at * SECOND;
+    let until_us = world.raft.cluster.taps[0].until_us.unwrap();
+    Some((took_us.div_ceil(SECOND), (until_us - world.capture_time_us(0)) / SECOND))
+}
+
+#[test]
+fn a_retirement_waits_for_the_commits_to_reach_its_order() {
+    let cases = [
+        (None, 4),
+        (Some((Kind::TapStall, 0)), 5),
+        (Some((Kind::TapDies, 0)), 5),
+        (Some((Kind::TapBreaks, 0)), 4),
+        (Some((Kind::TapVeryLate, 1)), 12),
+    ];
+    for (trouble, limit) in cases {
+        for replay_age_us in [0, 369 * 86_400 * SECOND] {
+            let faults = trouble.map(|(kind, tap)| Fault { tap, ..fault(&(kind, None, 15, 90)) });
+            let scenario = Scenario { replay_age_us, ..scenario(600 * SECOND, Vec::from_iter(faults)) };
+            let (took, from) = retire(&scenario, 41).unwrap();
+            assert!(took <= limit && from <= 44, "{trouble:?} took {took} s, and holds from {from} s");
+        }
+    }
+}
+
+#[test]
+fn a_retirement_is_not_dated_back_by_a_restart_while_no_tap_is_heard() {
+    let faults = [(Kind::CutTapsOff, None, 15, 200), (Kind::PowerCut, None, 20, 60)];
+    for replay_age_us in [0, 369 * 86_400 * SECOND] {
+        let with = |max_lag_us| Scenario {
+            replay_age_us,
+            ..scenario(max_lag_us, faults.iter().map(fault).collect())
+        };
+        assert_eq!(retire(&with(600 * SECOND), 90), None);
+        // Taps that are all gone can still be retired, although the cluster's time then trails the clock for good.
+        assert!(retire(&with(DEFAULT_MAX_LAG_US), 111).is_some_and(|(took, from)| took <= 5 && from <= 114));
+    }
 }

@@ -70,12 +70,12 @@ fn the_promises_hold_through_long_silences_with_the_default_settings() {
 fn seeds_that_found_bugs_pass() {
     check_both_batches([2469, 4181, 4434, 1_000_990, 1_001_699, 1_001_834, 1_003_782].into_iter());
     check_both_batches([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431, 3_001_111].into_iter());
-    check([612, 832_106, 970_486, 1_331_433, 4_005_002, 4_340_618].into_iter());
-    check([3_830_371, 3_830_553, 20_309, 1_860_614, 1_710_092, 730_113, 4_640_180].into_iter());
+    check([4_000_928, 612, 832_106, 970_486, 1_331_433, 4_005_002, 4_340_618].into_iter());
+    check([3_830_371, 3_830_553, 1_860_614, 1_710_092, 1_000_085, 1_720_034, 730_113, 4_640_180].into_iter());
     check_both_batches([797, 1122, 1889].into_iter());
     check_both_batches([3_000_088, 3_000_358, 3_000_899].into_iter());
     check_both_batches([4_000_003, 4_000_136, 4_000_339, 4_003_085, 4_003_663, 4_003_699].into_iter());
-    check_both_batches([1075, 2_001_096, 4_000_820, 4_000_928, 4_001_191, 4_001_944].into_iter());
+    check_both_batches([1075, 2_001_096, 4_000_820, 4_001_191, 4_001_944].into_iter());
     check_both_batches([4_000_957, 4_001_513, 2_000_084, 4_000_205, 1_000_271, 1_001_127].into_iter());
     check_both_batches([30, 185, 3_000_125, 3_000_181, 5_000_643].into_iter());
     check_both_batches(
@@ -94,14 +94,34 @@ fn a_seed_replays_exactly() {
 
 /// All taps are cut off and given up on. See journal/bugs/two-seeds-that-fail.md.
 #[test]
-#[should_panic(expected = "LateSummary")]
 fn packets_from_before_a_cut_of_all_taps_are_in_the_reports_on_time() {
     check([2_651_789].into_iter());
 }
 
+/// The cut outlasts the deadline, and not `max-lag`. See journal/bugs/refused-within-max-lag.md.
+#[test]
+#[should_panic(expected = "LateForASite")]
+fn a_seed_with_a_long_site_cut_keeps_its_deadlines() {
+    check([2_730_157].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "LateForASite")]
+fn a_seed_with_a_long_site_cut_keeps_its_deadlines_with_short_batches() {
+    let mut scenario = Scenario::from_seed(4_000_928);
+    scenario.layout.step_us = SHORT_BATCH_US;
+    check_scenario(&scenario);
+}
+
 /// A lone node's clock steps by two minutes, and it is then cut off and restarted.
 #[test]
-#[should_panic(expected = "UncountedLateness")]
 fn the_worst_delay_is_right_after_a_lone_nodes_clock_has_stepped() {
     check([3_650_108].into_iter());
+}
+
+#[test]
+fn the_promises_hold_if_stores_outlast_short_cuts() {
+    for seed in (200..230).chain([20_309]) {
+        check_scenario(&Scenario { stores_outlast_cuts: true, ..Scenario::from_seed(seed) });
+    }
 }

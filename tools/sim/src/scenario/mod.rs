@@ -52,6 +52,9 @@ pub struct Scenario {
     /// Whether taps may be added, retired or cut short.
     pub taps_change: bool,
     pub wrong_clock: Option<WrongClock>,
+    /// Whether TCP sends again what a short cut drops of a store. If not, the link is dead from then on and its sender
+    /// is not told, as when a firewall has lost its state.
+    pub stores_outlast_cuts: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -282,6 +285,7 @@ impl Scenario {
             changes: Vec::new(),
             taps_change: seed >= FIRST_OPERATIONS_SEED,
             wrong_clock: None,
+            stores_outlast_cuts: false,
         }
     }
 
