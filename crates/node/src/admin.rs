@@ -122,7 +122,7 @@ async fn await_retirement(
             }
             // If it is lost, the next review asks for it again.
             (_, Retirement::Waits(Some(command)), _) => {
-                _ = consensus.propose(StoredCommand::V2(command)).await
+                _ = consensus.propose(StoredCommand::V2(*command)).await
             }
             (_, Retirement::Waits(None), _) => {}
         }

@@ -66,7 +66,7 @@ impl World<'_> {
                     if self.now_us.is_multiple_of(HEARTBEAT_US)
                         && process.node.risk_of(&order, self.steady()).is_none() =>
                 {
-                    self.propose(leader, command)
+                    self.propose(leader, *command)
                 }
                 Retirement::Waits(_) => {}
             }

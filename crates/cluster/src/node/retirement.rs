@@ -11,7 +11,7 @@ use crosstap_timing::{RECONNECT_US, RETIREMENT_BEHIND_US, SECOND, SteadyTime};
 pub enum Retirement {
     Ready,
     /// It comes with what to propose meanwhile.
-    Waits(Option<Command>),
+    Waits(Option<Box<Command>>),
 }
 
 /// The capture time of a packet that passes a tap now.
@@ -49,7 +49,7 @@ impl Node {
         let taps = (0..).zip(cluster.taps.iter()).filter(is_left_behind);
         let changes = Vec::from_iter(taps.map(|(id, _)| (id, TapChange::GiveUp { before_us })));
         let seen_version = cluster.version;
-        Retirement::Waits((!changes.is_empty()).then_some(Command::Taps { seen_version, changes }))
+        Retirement::Waits((!changes.is_empty()).then(|| Box::new(Command::Taps { seen_version, changes })))
     }
 
     /// Why it is not worth waiting, if `admin` retires a tap.
