@@ -33,7 +33,7 @@ impl<'a> CopyRule<'a> {
     /// two sites, so the rule stays as it is. With two sites, slow disks do not count towards the second
     /// site, or that site's only disk could stop all commits.
     pub fn despite(cluster: &'a ClusterState, is_slow: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
-        let outlasts_a_site = count_sites(cluster, |_| true) > 2;
+        let outlasts_a_site = count_sites(cluster, |node| cluster.counts_on(cluster.member(node))) > 2;
         CopyRule::among(cluster, |node| outlasts_a_site || !is_slow(node))
     }
 
@@ -63,11 +63,14 @@ pub(crate) fn holders_where(object: &ObjectRef, counts: impl Fn(NodeId) -> bool)
 }
 
 impl ClusterState {
-    /// The nodes that the cluster counts on. One that was added counts from its first start, so that a cluster of one
-    /// goes on meanwhile. A new cluster waits for those that it was founded with.
     pub fn counted_nodes(&self) -> impl Iterator<Item = &Member> {
-        let is_new = self.totals.committed_bytes == 0;
-        self.nodes().map(|(_, member)| member).filter(move |member| is_new || member.epoch > 0)
+        self.nodes().map(|(_, member)| member).filter(|member| self.counts_on(member))
+    }
+
+    /// A node that was added counts from its first start, so that a cluster of one goes on meanwhile. A new cluster waits
+    /// for those that it was founded with.
+    fn counts_on(&self, member: &Member) -> bool {
+        self.totals.committed_bytes == 0 || member.epoch > 0
     }
 }
 
@@ -139,6 +142,35 @@ pub(crate) mod tests {
         assert!(CopyRule::despite(&cluster("aab"), |node| node == NodeId(2)).is_met(&[0, 1].map(NodeId)));
         assert!(!CopyRule::despite(&cluster("aabb"), |node| node == NodeId(2)).is_met(&[0, 1].map(NodeId)));
         assert!(!CopyRule::despite(&cluster("aabc"), |node| node >= NodeId(2)).is_met(&[0, 1].map(NodeId)));
+    }
+
+    /// One that has committed, and whose nodes have all started.
+    fn in_use(sites: &str) -> ClusterState {
+        let mut cluster = cluster(sites);
+        cluster.totals.committed_bytes = 1;
+        cluster.members.iter_mut().for_each(|member| Arc::make_mut(member).epoch = 1);
+        cluster
+    }
+
+    #[test]
+    fn a_third_site_counts_only_once_a_node_of_it_has_started() {
+        for (epoch, is_met) in [(0, true), (1, false)] {
+            let mut cluster = in_use("aabc");
+            let added = Arc::make_mut(&mut cluster.members[3]);
+            (added.up, added.epoch) = (false, epoch);
+            let rule = CopyRule::despite(&cluster, |node| node == NodeId(2));
+            assert_eq!(rule.is_met(&[0, 1].map(NodeId)), is_met);
+        }
+    }
+
+    /// No rule passes this and keeps every commit on two disks: see journal/bugs/one-of-two-nodes-is-off.md.
+    #[test]
+    #[should_panic(expected = "nothing can be committed")]
+    fn the_drained_one_of_two_nodes_can_be_switched_off() {
+        let mut cluster = in_use("ab");
+        let other = Arc::make_mut(&mut cluster.members[1]);
+        (other.membership, other.up) = (Membership::Draining, false);
+        assert!(CopyRule::of(&cluster).is_met(&[NodeId(0)]), "nothing can be committed");
     }
 
     #[test]

@@ -93,6 +93,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                     tokio::time::sleep(Duration::from_millis(500)).await;
                 }
                 println!("Node {name} is drained. Retire it, or bring it back with `admin add-node`.");
+                if client.status().await?.nodes.len() == 2 {
+                    println!("Let it run until then: commits need two disks, so they stop while it is off.");
+                }
             }
         }
         Action::RetireNode { name } => {

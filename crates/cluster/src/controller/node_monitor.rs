@@ -70,7 +70,7 @@ pub struct Diagnosis {
 impl NodeMonitor {
     /// What a commit took before `led_since` was spent waiting for a leader, and says nothing of the node's load.
     pub fn handle_report(&mut self, report: Report, led_since: Option<SteadyTime>, now: SteadyTime) {
-        // A process that wakes after it was replaced at another address is never told so, and goes on reporting.
+        // A process that wakes after it was replaced at another address reports until it hears of that.
         let has_successor =
             self.fresh_report(now, STALL_US).is_some_and(|last| last.process != report.process);
         if has_successor && report.epoch.is_some_and(|epoch| epoch < self.last_epoch) {

@@ -2,6 +2,7 @@
 //!
 //! If most nodes do not hear it, the tap is at fault, and it is given up on once most of them vote for that.
 //! If only a few do not, those nodes are cut off and lose their shards, long before `max-lag` is over.
+//! Nodes without shards, such as new ones behind a firewall, cannot outvote owners that hear it, and get no shards.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -112,6 +113,16 @@ impl TapMonitor {
         let owners_stay = is_most(cut_off.len());
         cut_off.retain(|node| !(owners_stay && owns_shards(node)));
         excuses.extend(by_tap.keys().filter(|_| owners_stay));
+        let has_owners = reports.keys().any(owns_shards);
+        for lags in by_tap.values().filter(|_| has_owners) {
+            let (owners, others): (Vec<_>, Vec<_>) = lags.iter().partition(|(node, _)| owns_shards(node));
+            if owners.iter().all(|(_, lag)| lag.give_up_us == 0) {
+                let limit_us =
+                    failure_timeout_us + owners.iter().map(|(_, lag)| lag.silent_us).max().unwrap_or(0);
+                cut_off
+                    .extend(others.iter().filter(|(_, lag)| lag.silent_us > limit_us).map(|(node, _)| node));
+            }
+        }
 
         let give_ups = by_tap.iter().filter_map(|(&tap, lags)| {
             let incarnation = cluster.taps.get(usize::from(tap))?.incarnation;
@@ -128,8 +139,9 @@ impl TapMonitor {
             // A dying process resets the links on which it has a message unread. One that it closed vouches for those.
             let resets = lags.iter().filter(|(_, lag)| lag.hung_up && lag.give_up_us == 0);
             let seconds = if votes.clone().any(|(_, lag)| lag.hung_up) { resets.count() } else { 0 };
-            let has_votes = is_most(votes.clone().count() + seconds)
-                || (owners_stay && votes.clone().any(|(n, _)| owns_shards(n)));
+            let has_owners_vote = votes.clone().any(|(node, _)| owns_shards(node));
+            let has_votes = (is_most(votes.clone().count() + seconds) && (has_owners_vote || !has_owners))
+                || (owners_stay && has_owners_vote);
             let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up_us))?);
             (has_votes && before_us > cluster.taps[usize::from(tap)].given_up_us)
                 .then_some((tap, TapChange::GiveUp { before_us }))
@@ -183,6 +195,22 @@ mod tests {
     fn most_nodes_give_a_tap_up_and_one_is_cut_off() {
         assert_eq!(review_once([Some(OVERDUE), Some(OVERDUE), None]), (true, vec![]));
         assert_eq!(review_once([Some(OVERDUE), None, None]), (false, vec![0]));
+    }
+
+    #[test]
+    fn nodes_without_shards_get_none_and_give_up_on_no_tap_that_the_owners_hear_however_many_they_are() {
+        let with_owner = |lag| {
+            let said = [(0, lag), (0, Some(OVERDUE)), (0, Some(OVERDUE))];
+            review_with_shards(&mut TapMonitor::default(), 0, said, [1, 0, 0])
+        };
+        assert_eq!(with_owner(None), (false, vec![1, 2]));
+        assert_eq!(
+            with_owner(Some(LagReport { silent_us: 5 * SECOND, ..SILENT })),
+            (false, vec![1, 2]),
+            "a stall"
+        );
+        assert_eq!(with_owner(Some(SILENT)), (false, vec![]), "all lost it together");
+        assert_eq!(with_owner(Some(LagReport { silent_us: 5 * SECOND, ..OVERDUE })), (true, vec![]));
     }
 
     #[test]

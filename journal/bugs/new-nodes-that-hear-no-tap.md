@@ -1,0 +1,19 @@
+# New nodes that heard no tap outvoted the old ones, and were given shards
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Four nodes were added to three, behind a firewall that kept the taps out. They got 15 of 24 shards, every tap was given up on, and 300,927 of 586,159 packets were refused.
+
+**Cause.** A tap that most nodes miss is taken to be at fault. The new nodes were most, and so passed for well.
+
+**Fix.** A node without shards gets none while it has missed a tap for `failure-timeout` longer than any owner, unless an owner would give that tap up. Comparing the silences keeps it out
+through a tap's stall too. And a tap is given up on only if an owner is among those that ask.
+
+Taking such nodes out of the count altogether was rejected. A tap that loses its links one by one would then drive all shards to the last node that hears it.
+
+**Not covered.** They still count towards most nodes, so an owner that misses a tap beside them is not fenced, and the tap is given up on after `max-lag`. A tap that the owners
+have given up on keeps nobody from having shards.
+
+**Cost.** A node that returns waits for its shards until the taps have reached it, also if most nodes return with it.
+
+**Test.** `nodes_without_shards_get_none_and_give_up_on_no_tap_…` in `crates/cluster` was seen to fail first.
