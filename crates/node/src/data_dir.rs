@@ -62,15 +62,15 @@ pub fn fits_key(dir: &Path, store: &Store, hash_key: [u8; 16], genesis: &Cluster
 ///
 /// Earlier releases noted no owner. `fits` says whether the stored connections were sharded under this cluster's key.
 pub async fn claim(dir: &Path, marker: &str, fits: impl FnOnce() -> Option<bool>) -> anyhow::Result<()> {
-    let owner = match fs::read_to_string(dir.join(OWNER_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => None,
-        owner => Some(owner?).filter(|owner| owner.starts_with(MARKER_PREFIX)),
+    let owner = match fs::read(dir.join(OWNER_FILE)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        owner => owner?,
     };
-    if owner.as_deref() == Some(marker) {
+    if owner == marker.as_bytes() {
         return Ok(());
     }
     if has_pieces(dir)? || dir.join("raft/raft.log").try_exists()? {
-        let is_own = match owner.map(|_| false).or_else(fits) {
+        let is_own = match names_anothers(&owner, marker).then_some(false).or_else(fits) {
             None => is_own_by_sink(dir, marker).await,
             known => known,
         };
@@ -87,6 +87,15 @@ pub async fn claim(dir: &Path, marker: &str, fits: impl FnOnce() -> Option<bool>
     file.write_all(marker.as_bytes()).and_then(|()| file.sync_all())?;
     fs::rename(unfinished, dir.join(OWNER_FILE))?;
     Ok(File::open(dir)?.sync_all()?)
+}
+
+/// Whether `owner` is another cluster's marker, and not a damaged file. Two markers share about one digit in 16.
+fn names_anothers(owner: &[u8], marker: &str) -> bool {
+    let own = &marker.as_bytes()[MARKER_PREFIX.len()..];
+    owner.strip_prefix(MARKER_PREFIX.as_bytes()).is_some_and(|digits| {
+        let shared = digits.iter().zip(own).filter(|(digit, own)| digit == own).count();
+        digits.len() == own.len() && digits.iter().all(u8::is_ascii_hexdigit) && 4 * shared < 3 * own.len()
+    })
 }
 
 /// Goes by the markers in the sink where the node last found its own. `init` may have added a newer cluster's.
@@ -168,5 +177,24 @@ mod tests {
         fs::remove_file(sink.path().join(OWN)).unwrap();
         claim(dir, OWN, || Some(true)).await.unwrap();
         assert!(claim(dir, OTHER, || None).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn no_flipped_bit_in_the_owners_name_makes_a_directory_another_clusters() {
+        let [own, other] = [1, 2].map(|key| crosstap_export::layout::marker_name(&[key; 16]));
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        lock(dir).unwrap();
+        fs::write(dir.join("pieces/0.bundle"), "").unwrap();
+        for bit in 0..8 * own.len() {
+            let mut damaged = own.clone().into_bytes();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            fs::write(dir.join(OWNER_FILE), damaged).unwrap();
+            assert!(claim(dir, &other, || Some(false)).await.is_err());
+            claim(dir, &own, || None).await.unwrap();
+        }
+        claim(dir, &own, || Some(true)).await.unwrap();
+        assert_eq!(fs::read_to_string(dir.join(OWNER_FILE)).unwrap(), own);
+        assert!(claim(dir, &other, || None).await.is_err());
     }
 }
