@@ -47,6 +47,8 @@ struct Total {
     fall: Option<(u64, u64)>,
     /// How much of it belongs to the range is not known.
     is_unknown: bool,
+    /// The agent's latest word was that it does not know.
+    is_untold: bool,
 }
 
 impl Feeds {
@@ -149,7 +151,8 @@ impl Feeds {
 
     pub fn cells(&self, tap: &str) -> Cells {
         let feed = self.taps.get(tap).copied().unwrap_or_default();
-        let [gap_us, refused, dropped] = feed.totals.map(|total| total.gained.filter(|_| !total.is_unknown));
+        let [gap_us, refused, dropped] =
+            feed.totals.map(|total| total.gained.filter(|_| !(total.is_unknown || total.is_untold)));
         let show =
             |value: Option<u64>, unit: u64| value.map_or(Value::Null, |value| count(value.div_ceil(unit)));
         vec![
@@ -188,6 +191,8 @@ impl Feed {
         }
         self.max_lag_us = self.max_lag_us.max(sample.lag_us);
         for (total, now) in self.totals.iter_mut().zip(totals_of(sample)) {
+            // Every agent that has been heard tells its refusals.
+            total.is_untold = now.is_none() && (total.is_untold || sample.refused.is_some());
             now.into_iter().for_each(|now| total.add(now, sample));
         }
     }

@@ -112,6 +112,21 @@ async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
     assert_eq!(gained_after("00:00:00", 499, None).await, json!([4, 4]), "the minute's opening sample");
 }
 
+#[tokio::test]
+async fn drops_are_null_while_a_pipe_does_not_tell_them() {
+    let fixture = Fixture::empty();
+    let shown_after = async |second: u64, refused, dropped| {
+        let health = TapHealth { tap: "a".into(), refused, dropped, lag_us: Some(0), ..TapHealth::default() };
+        let time_us = parse_time("2027-01-15 08:00").unwrap() + second * 1_000_000;
+        fixture.publish(&[health_file(&format!("n1-{second}"), time_us, &[health])]).await;
+        fixture.report(Kind::Taps, &options("")).await[0]["dropped"].as_u64()
+    };
+    assert_eq!(shown_after(1, Some(0), Some(0)).await, Some(0));
+    assert_eq!(shown_after(11, None, None).await, Some(0), "a leader that has not heard the agent");
+    assert_eq!(shown_after(21, Some(0), None).await, None);
+    assert_eq!(shown_after(31, Some(0), Some(7)).await, Some(7));
+}
+
 /// A sink with one tap's totals at those times of day.
 async fn sampled(totals: &[(&str, u64)]) -> Fixture {
     let fixture = Fixture::empty();
