@@ -73,6 +73,26 @@ fn a_killed_file_tap_resumes_and_a_repeated_one_counts_nothing_twice() {
 }
 
 #[test]
+fn a_recording_takes_over_from_one_that_was_killed_after_it_had_read_to_its_end() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    // More steps than an agent may send ahead.
+    let [a, _] = two_files(&rig, "seed=1,pps=200,established=5,duration=300s");
+    let mut killed = Job::start(&mut rig.command("tap --name a --read a.pcap"));
+    rig.cluster.wait_for("its end", LIMIT, |status| status.taps[0].state == TapState::Finished).unwrap();
+    killed.process.kill().unwrap();
+    let ((input, mut pipe), bytes) = (std::io::pipe().unwrap(), fs::read(a).unwrap());
+    let _piped = Job::start(rig.command("tap --name a --read -").stdin(input));
+    std::thread::spawn(move || pipe.write_all(&bytes));
+    let other = Job::start(&mut rig.command("tap --name b --read b.pcap"));
+    rig.cluster.wait_for("the end of both", LIMIT, |status| status.finished).unwrap();
+    other.succeeds();
+    let (analysis, analysed) = analyse(&rig, "a.pcap b.pcap");
+    analysis.succeeds();
+    let [own, wanted] = [rig.sink(), analysed].map(|sink| sightings(&read(&sink, &mut Labels::default())));
+    assert_eq!(own, wanted);
+}
+
+#[test]
 fn a_truncated_file_is_counted_and_reported_and_an_empty_one_holds_nobody_up() {
     let mut rig = Rig::start(1, &["a", "b", "c"], IDLE_TIMEOUT);
     let [a, _] = two_files(&rig, "seed=2");

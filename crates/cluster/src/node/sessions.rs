@@ -63,6 +63,8 @@ struct Review<'a> {
     shards: &'a Shards,
     grant: Grant<'a>,
     leads: bool,
+    /// The feeds whose agents are connected, with their taps.
+    feeds: Vec<(TapId, u64)>,
     dark: &'a DarkTaps,
     nodes: &'a [NodeAddress],
     max_lag_us: u64,
@@ -164,6 +166,11 @@ impl TapSessions {
             shards,
             grant,
             leads,
+            feeds: self
+                .sessions
+                .values()
+                .filter_map(|own| Some((own.registered?.tap, own.hello?.feed)))
+                .collect(),
             dark: &self.dark,
             nodes: &self.nodes,
             max_lag_us,
@@ -231,7 +238,9 @@ impl TapSession {
             let finish = end.map(|end| TapChange::Finish { feed: hello.feed, end });
             finish.or(goes_on.then_some(TapChange::Resume { feed: hello.feed }))
         } else {
-            Some(TapChange::Join { feed: hello.feed, live: hello.live })
+            let is_vacant =
+                has_waited && tap.feed.is_none_or(|feed| !review.feeds.contains(&(tap_id, feed.id)));
+            Some(TapChange::Join { feed: hello.feed, live: hello.live, is_vacant })
         };
         self.waiting = change.and(Some(waiting));
         if let Some(change) = change

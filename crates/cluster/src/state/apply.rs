@@ -191,7 +191,7 @@ impl ClusterState {
         match change {
             TapChange::Register { feed, live } => self.register(id, feed, live),
             TapChange::Admit { feed, live } => self.admit(id, feed, live),
-            TapChange::Join { feed, live } => self.join(id, feed, live),
+            TapChange::Join { feed, live, is_vacant } => self.join(id, feed, live, is_vacant),
             TapChange::Finish { feed, end } => {
                 if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
                     let tap = self.changed_tap_mut(id);
@@ -222,8 +222,15 @@ impl ClusterState {
         self.taps.iter().any(Tap::is_live)
     }
 
-    fn join(&mut self, id: TapId, feed: u64, live: bool) {
+    fn join(&mut self, id: TapId, feed: u64, live: bool, is_vacant: bool) {
         let (lowest_us, version) = (self.lowest_position_us(), self.version);
+        let tap = &self.taps[usize::from(id)];
+        let is_new = tap.feed.is_some_and(|present| present.id != feed) && !tap.fenced.contains(&feed);
+        if is_vacant && is_new && !(live || self.has_live_tap() || tap.retired || tap.is_over(lowest_us)) {
+            // It takes over as if that end had never been announced.
+            let tap = self.changed_tap_mut(id);
+            (tap.until_us, tap.broken, tap.missing_from_us) = (None, false, None);
+        }
         let has_finished = |tap: &Tap| tap.feed.is_some() && !tap.broken && !tap.retired;
         // Taps that `replay` has begun a run without stay out of it.
         let is_first = self.taps.iter().all(|tap| tap.is_over(lowest_us));

@@ -193,12 +193,31 @@ fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
         cluster.taps = vec![finished.clone(), finished.clone(), Tap { retired: true, ..finished }].into();
         let is_awaited =
             |cluster: &ClusterState| Vec::from_iter(cluster.taps.iter().map(|tap| tap.until_us.is_none()));
-        cluster.change_tap_now(0, TapChange::Join { feed: cluster.taps[0].feed.unwrap().id, live });
+        cluster.change_tap_now(
+            0,
+            TapChange::Join { feed: cluster.taps[0].feed.unwrap().id, live, is_vacant: true },
+        );
         assert_eq!(is_awaited(&cluster), [false; 3], "the same file again");
-        cluster.change_tap_now(0, TapChange::Join { feed: 77, live });
+        cluster.change_tap_now(0, TapChange::Join { feed: 77, live, is_vacant: true });
         assert_eq!(is_awaited(&cluster), [true, true, false]);
-        cluster.change_tap_now(1, TapChange::Join { feed: 78, live });
+        cluster.change_tap_now(1, TapChange::Join { feed: 78, live, is_vacant: true });
         assert_eq!(cluster.taps[1].feed, Some(Feed { id: 78, live, took_over: false }));
         assert_eq!(cluster.taps[1].from_us, cluster.taps[0].from_us);
+    }
+}
+
+#[test]
+fn a_recording_waits_for_the_rest_of_its_predecessor_only_while_that_has_an_agent() {
+    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
+    let end =
+        crosstap_protocol::messages::FeedEnd { until_us: 9 * SECOND, broken: false, missing_from_us: None };
+    cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
+    for (feed, is_vacant, expected) in [(2, true, 2), (3, false, 2), (3, true, 3)] {
+        cluster.change_tap_now(0, TapChange::Join { feed, live: false, is_vacant });
+        assert_eq!(
+            (cluster.taps[0].feed.unwrap().id, cluster.taps[0].until_us.is_some()),
+            (expected, expected == 2)
+        );
     }
 }
