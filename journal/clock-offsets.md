@@ -82,4 +82,4 @@ The search also showed that the compact state played a lost SYN's retry back aft
 
 The sample is each tap's first 16,384 frames, or all of a tap of under about 6 MiB. While some tap shares no traffic with
 the rest, it grows to 131,072 frames or a few percent of the files, and to about half of them if the taps begin at different
-times. Of a pipe, up to 8 MiB is sampled. Drift and offsets that the sample does not show go unnoticed.
+times. Of a pipe, up to 8 MiB is sampled. A second, thinner sample [covers all of the files](bugs/clocks-compared-only-at-the-start.md).

@@ -7,8 +7,8 @@ within a silence got no warning, and one of 2 s made `analyze` shift two healthy
 
 **Cause.** The comparison of two clocks drops a tenth of the delays as outliers, even if they are one stretch of time. Nothing checked the offsets that it gave.
 
-**Fix.** `clocks/discord.rs` checks them. Four impossible delays in a row between two taps make a gap, from the last possible one to the next. If the captures end apart, as a step makes them,
-or a tap has silences of over a second in its sample, all of them is sampled for this. Steps that the reading will correct are allowed for.
+**Fix.** `clocks/discord.rs` checks them. Four impossible delays in a row between two taps make a gap, from the last possible one to the next. [All of the captures](clocks-compared-only-at-the-start.md)
+is sampled for this. Steps that the reading will correct are allowed for.
 
 **A step at the very start.** An independent tester of the fixes stepped a clock by an hour, 10 s into two hours. The thinned sample kept under four delays from before, and 20 records were whole and wrong.
 At the start, one delay now counts if it is off by over a minute and by about a tap's longest silence. The sample may keep none, as with one connection of 7,000.
@@ -20,10 +20,10 @@ At either end of whole captures, one such copy now makes a gap.
 **`ending` after a step back is no bug.** In three generated sets, six whole records ended `idle` and not `end_of_feed`. The shift leaves out the silence in which the clock stepped, so later times are 13 to 96 ms early.
 The same six records change if there is no step, and that tap's clock is merely behind by as much, which `max-skew` allows. Their `idle-timeout` ends that close to the end of the run.
 
-**Cost.** Up to two more readings for such captures, which include large sets with one sparse tap. A rotation whose clock stepped back can be partial from the next file on, since the sample does not carry the shift over.
+**Cost.** Up to two more readings. A rotation whose clock stepped back can be partial from the next file on, since the sample does not carry the shift over.
 
 **Limit.** A step goes unnoticed if the tap shares too little for four delays or one such copy. With nothing shared after it, the bytes are those of a silence. Fewer answers that are under a minute early may be to packets
-from before the capture, whose retransmissions it shows. A step back within a long silence of a large capture that had none in its sample goes unnoticed too, if the captures end together by their timestamps.
+from before the capture, whose retransmissions it shows.
 
 **Tests.** In `crates/analyze`: `clocks::a_step_near_either_end_…`, `clocks::a_long_step_after_the_first_…`, `clocks::a_step_that_hides_…`, `clocks::a_step_that_is_corrected_…` and `unnoticed::a_clock_step_on_a_tap_that_shares_little_…`.
 Those of the first connection and of the tap that shares little were seen to fail first. `clocks::a_step_of_under_a_minute_…` shows the limit, and is expected to fail.

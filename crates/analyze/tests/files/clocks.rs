@@ -370,3 +370,50 @@ fn a_step_of_under_a_minute_after_the_first_connection_is_a_gap() {
     let (b, a) = split(&Vec::from_iter((0..7000).flat_map(one)));
     assert_step_spoils_no_whole_record(&a, &b, 1, 30 * SECOND);
 }
+
+/// The two sides of 150 s of steady downloads. Each is over 8 MiB, and many times its first sample.
+fn steady() -> (Vec<Frame>, Vec<Frame>) {
+    let one = |at: u16| download(10_000 + at, i64::from(at) * 20_000, 40, 5_000);
+    let mut frames = Vec::from_iter((0..7500).flat_map(one));
+    frames.sort_by_key(|frame| frame.time_us);
+    split(&frames)
+}
+
+fn assert_whole_records_have_both_sides(run: &Run) {
+    // The first and the last second have connections that are cut in two.
+    let inner_us = (START_US + SECOND) as u64..(START_US + 139 * SECOND) as u64;
+    let whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
+    let mut whole = whole.filter(|record| inner_us.contains(&record.first_seen_us)).peekable();
+    assert!(whole.peek().is_some());
+    let is_right = |record: &crosstap_record::Record| {
+        (record.c2s.packets, record.s2c.packets) == (43, 43)
+            && record.last_seen_us - record.first_seen_us < 2_000_000
+    };
+    assert!(whole.all(is_right), "a whole record is wrong");
+}
+
+#[test]
+fn a_clock_that_is_slewed_after_the_start_is_a_gap_though_the_captures_end_together() {
+    let (a, mut b) = steady();
+    b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US - 90 * SECOND).max(0) / 12);
+    let folder = Folder::of(&[("a", pcap(&during(&a, 0..140))), ("b", pcap(&during(&b, 0..140)))]);
+    assert_whole_records_have_both_sides(&folder.run("a b"));
+}
+
+#[test]
+fn an_offset_is_found_in_captures_that_were_cut_by_their_own_clocks() {
+    let (a, b) = steady();
+    let b = during(&shifted(&b, -70 * SECOND), 0..79);
+    let run = Folder::of(&[("a", pcap(&during(&a, 0..79))), ("b", pcap(&b))]).run("a b");
+    assert_offsets(&run, &[0, -70 * SECOND]);
+}
+
+/// An open bug: see journal/bugs/clocks-compared-only-at-the-start.md.
+#[test]
+#[should_panic(expected = "a whole record is wrong")]
+fn an_offset_is_found_in_long_pipes_that_began_apart() {
+    let ((a, b), folder) = (steady(), Folder::of(&[]));
+    folder.add_pipe("a", pcap(&a));
+    folder.add_pipe("b", pcap(&shifted(&during(&b, 70..999), 3 * SECOND)));
+    assert_whole_records_have_both_sides(&folder.run("a b"));
+}

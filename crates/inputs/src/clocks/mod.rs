@@ -57,7 +57,12 @@ pub fn align<R: EarlyReader>(
         (sample, attempt.finish(reader, tap))
     };
     let (mut samples, early): (Vec<_>, _) = taps.par_iter().map(first_look).unzip();
-    let network = compare_until_tied(taps, &mut samples, max_sightings, tolerance_us);
+    let mut network = compare_until_tied(taps, &mut samples, max_sightings, tolerance_us);
+    let wholes = samples.iter().any(|sample| !sample.is_whole).then(|| sample_to_ends(taps));
+    if let Some(wholes) = wholes.as_ref().filter(|_| !network.is_connected()) {
+        // An offset that is longer than the starts leaves them nothing in common.
+        network = network.tied_by(compare(wholes, tolerance_us));
+    }
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
     let offsets = network.offsets(&starts_us);
@@ -91,14 +96,25 @@ pub fn align<R: EarlyReader>(
         );
     }
     if network.conflicts().next().is_none() {
-        mark_discord(taps, &samples, &offsets, tolerance_us);
+        mark_discord(taps, &samples, wholes, &offsets, tolerance_us);
     }
     (samples, early)
 }
 
-/// Makes gaps of the times at which corrected clocks disagree. The captures are sampled to their ends if those lie apart,
-/// as after a step, or if a tap has silences in which one could hide.
-fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<Offset>], tolerance_us: i64) {
+fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {
+    let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
+    taps.par_iter().map(|tap| Sample::take(0, &tap.files, &tap.interfaces, u64::MAX, max_sightings)).collect()
+}
+
+/// Makes gaps of the times at which corrected clocks disagree. Small captures have no `wholes`, and are sampled again more
+/// finely if they end apart, as after a step.
+fn mark_discord(
+    taps: &mut [CapturedTap],
+    samples: &[Sample],
+    wholes: Option<Vec<Sample>>,
+    offsets: &[Option<Offset>],
+    tolerance_us: i64,
+) {
     let find = |samples: &[Sample]| Vec::from_iter(discord::find(samples, offsets, tolerance_us));
     let latest_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0);
     let ends_apart = |tap: &CapturedTap| {
@@ -107,15 +123,11 @@ fn mark_discord(taps: &mut [CapturedTap], samples: &[Sample], offsets: &[Option<
     };
     let mut found = find(samples);
     let has_long_silence = |sample: &Sample| sample.longest_silence_us > margin_us(tolerance_us as u64);
-    let may_hide = samples.iter().any(|sample| !sample.is_whole) && samples.iter().any(has_long_silence);
-    if may_hide || taps.iter().any(ends_apart) {
-        let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
-        let take = |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, u64::MAX, max_sightings);
-        let mut wholes: Vec<_> = taps.par_iter().map(take).collect();
-        if !find(&wholes).is_empty() {
-            wholes.par_iter_mut().zip(&*taps).for_each(|(sample, tap)| undo_steps(sample, tap));
-            found.extend(find(&wholes));
-        }
+    if let Some(mut wholes) = wholes.or_else(|| taps.iter().any(ends_apart).then(|| sample_to_ends(taps)))
+        && !find(&wholes).is_empty()
+    {
+        wholes.par_iter_mut().zip(&*taps).for_each(|(sample, tap)| undo_steps(sample, tap));
+        found.extend(find(&wholes));
     }
     if samples.iter().any(has_long_silence) {
         // A thinned sample may have kept nothing of the few frames before a step.

@@ -57,6 +57,13 @@ impl Network {
         Network { comparisons, clocks: clocks.into_iter().flatten().collect(), tolerance_us }
     }
 
+    /// Adds those of further comparisons that are of taps which it has not tied.
+    pub fn tied_by(self, mut further: BTreeMap<(usize, usize), Comparison>) -> Network {
+        further.retain(|&(a, b), _| self.clocks[a].root != self.clocks[b].root);
+        further.extend(self.comparisons);
+        Network::new(self.clocks.len(), further, self.tolerance_us)
+    }
+
     /// The taps that share traffic with `tap`.
     pub fn neighbours(&self, tap: usize) -> impl Iterator<Item = usize> {
         let pairs = self.comparisons.keys().filter(move |&&(a, b)| a == tap || b == tap);
