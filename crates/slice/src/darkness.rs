@@ -15,6 +15,10 @@ const STEADY_US: u64 = 3 * SECOND;
 const STEADY_AGAIN_US: u64 = SECOND;
 /// Steady traffic is busy if so many connections had a packet in so much time before its last frame.
 const BUSY: [(usize, u64); 2] = [(5, PAUSE_US), (8, SECOND)];
+/// One of them must be open, or else the traffic may simply be over. But short connections are often all closed. So it is
+/// enough that this many began in the last second, if the traffic has been steady for longer than a burst.
+const ARRIVALS: usize = 16;
+const LASTING_US: u64 = 20 * SECOND;
 /// A busy tap is dark if it shows no frame for this long. Its watermark waits for the answer, so this is
 /// as long as a drained link's control frames can be waited for.
 const DARK_US: u64 = 3 * SECOND;
@@ -35,6 +39,8 @@ pub(crate) struct Darkness {
     pub was_busy: bool,
     /// From when the traffic counts as steady, unless it pauses first.
     steady_from_us: u64,
+    /// Likewise, as lasting.
+    lasting_from_us: u64,
     longest_pause_us: u64,
     /// A silence that was darkness if TCP follows it at once.
     suspect_us: Option<Range<u64>>,
@@ -47,6 +53,7 @@ impl Darkness {
             last_frame_us: 0,
             was_busy: false,
             steady_from_us: u64::MAX,
+            lasting_from_us: u64::MAX,
             longest_pause_us: 0,
             suspect_us: None,
         }
@@ -110,14 +117,16 @@ impl Darkness {
             let is_unusual = silence_us >= SHORTEST_DARK_US.max(UNUSUAL * self.longest_pause_us);
             self.suspect_us = (is_unusual && self.is_busy(activity)).then_some(self.last_frame_us..time_us);
             (self.steady_from_us, self.longest_pause_us) = (time_us.saturating_add(STEADY_US), 0);
+            self.lasting_from_us = time_us.saturating_add(LASTING_US);
         }
         self.suspect_us.take_if(|us| time_us > us.end.saturating_add(PAUSE_US));
         let dark_us = self.suspect_us.take_if(|us| is_packet || us.end - us.start >= DARK_US)?;
         self.steady_from_us = time_us.saturating_add(STEADY_AGAIN_US);
+        self.lasting_from_us = self.steady_from_us;
         Some(dark_us)
     }
 
-    /// Whether steady traffic of many connections was in mid-flight at the last frame.
+    /// Whether steady traffic of many connections was in mid-flight at the last frame, or new ones kept coming.
     pub fn is_busy(&self, activity: &Activity) -> bool {
         let within = |span_us: u64| {
             activity
@@ -126,17 +135,20 @@ impl Darkness {
         };
         let never_paused =
             self.first_frame_us.is_some_and(|us| us.saturating_add(STEADY_US) == self.steady_from_us);
-        (self.steady_from_us <= self.last_frame_us || (self.was_busy && never_paused))
+        let has_gone_on = |from_us| from_us <= self.last_frame_us || (self.was_busy && never_paused);
+        let arrivals = || activity.starts_us().filter(|us| us.saturating_add(SECOND) >= self.last_frame_us);
+        has_gone_on(self.steady_from_us)
             && BUSY.into_iter().any(|(connections, span_us)| within(span_us).count() >= connections)
-            && within(PAUSE_US).any(|(_, is_closed)| !is_closed)
+            && (within(PAUSE_US).any(|(_, is_closed)| !is_closed)
+                || (has_gone_on(self.lasting_from_us) && arrivals().count() >= ARRIVALS))
     }
 }
 
 /// When connections last had a packet, and whether they are closed. Those that share a place count as one.
 ///
-/// A connection has two notes: of its last bare ACK, and of its last other packet, which says whether it is closed.
-/// So a packet costs one store. A note is a time, above a bit for a FIN or RST.
-pub(crate) struct Activity(Box<[u64; 2 * CONNECTIONS]>);
+/// A connection has three notes: of its last bare ACK, of its last SYN, and of its last other packet. So a packet costs
+/// one store. A note is a time, above a bit for a FIN or RST.
+pub(crate) struct Activity(Box<[u64; 4 * CONNECTIONS]>);
 
 const CONNECTIONS: usize = 256;
 
@@ -166,13 +178,20 @@ impl Activity {
         let only_acknowledges =
             !packet.flags().any(Flags::SYN | Flags::FIN | Flags::RST) & !packet.has_data();
         let closes = packet.flags().any(Flags::FIN | Flags::RST);
-        let place = connection << 1 | u32::from(only_acknowledges);
-        self.0[place as usize % (2 * CONNECTIONS)] = time_us << 1 | u64::from(closes);
+        let opens = packet.flags().any(Flags::SYN) & !closes;
+        let place = connection << 2 | u32::from(opens) << 1 | u32::from(only_acknowledges);
+        self.0[place as usize % (4 * CONNECTIONS)] = time_us << 1 | u64::from(closes);
     }
 
     /// Each one's last time, and whether it is closed.
     fn connections(&self) -> impl Iterator<Item = (u64, bool)> {
-        self.0.as_chunks().0.iter().map(|&[other, ack]| (other.max(ack) >> 1, other & 1 != 0))
+        let notes = self.0.as_chunks().0.iter();
+        notes.map(|&[other, ack, syn, _]| (other.max(ack).max(syn) >> 1, other.max(syn) & 1 != 0))
+    }
+
+    /// When each one began.
+    fn starts_us(&self) -> impl Iterator<Item = u64> {
+        self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| syn >> 1)
     }
 }
 
@@ -276,6 +295,35 @@ mod tests {
             (0..8).for_each(|port| tap.frame(5010, Some((port, flags))));
         }
         assert_eq!(tap.at(9000), (9000, None));
+    }
+
+    /// A connection of a millisecond every 10 ms.
+    fn short_connections(tap: &mut Tap, span_ms: Range<u64>) {
+        for ms in span_ms.step_by(10) {
+            for (after_ms, flags) in [(0, Flags::SYN), (0, Flags::ACK), (1, Flags::FIN), (1, Flags::ACK)] {
+                tap.frame(ms + after_ms, Some(((ms / 10) as u16, flags)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_lasting_stream_of_short_connections_is_busy_though_none_is_open() {
+        let mut tap = Tap::after_traffic_of(8);
+        short_connections(&mut tap, 5010..25_000);
+        assert_eq!(tap.at(30_000), (30_000, Some(24_991)));
+        short_connections(&mut tap, 40_000..42_000);
+        assert_eq!(tap.at(50_000), (50_000, Some(41_991)), "it fails again");
+    }
+
+    #[test]
+    fn a_burst_of_short_connections_ends_quietly_and_so_do_many_long_ones() {
+        let mut tap = Tap::after_traffic_of(1);
+        short_connections(&mut tap, 6000..20_000);
+        assert_eq!(tap.at(30_000), (30_000, None));
+        (0..100).for_each(|port| tap.frame(30_000, Some((port, Flags::SYN))));
+        tap.traffic(30_010..90_000, 100);
+        (0..100).for_each(|port| tap.frame(90_000, Some((port, Flags::FIN))));
+        assert_eq!((tap.at(99_000), tap.dark_ms.len()), ((99_000, None), 0));
     }
 
     #[test]
