@@ -9,6 +9,8 @@
 **Fix.** The first reading notes such drops, from their own interface's last frame, also in an earlier file. A long pipe tells them too late, as it does statistics, and the command fails.
 
 **Still open.** With `--live` the gap begins at the last frame of any interface. Dating it back would not help the records that have been exported by then.
+Until the count comes, the pipe of an interface that drops everything is byte for byte that of an idle one. The records are due before it comes, so they are either whole in both cases or
+partial in both. The second would make all records partial for good beside any unused interface.
 `live::a_live_frames_drop_count_…` in `crates/cli` is expected to fail.
 
 **Tests.** `gaps::a_frames_drop_count_…` and `gaps::such_a_drop_count_…` in `crates/analyze`.

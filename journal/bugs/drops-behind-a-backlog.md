@@ -12,4 +12,9 @@
 
 **Cost.** A hold-up of the tool or the agent is a gap for all of its length, even if nothing was dropped. Its frames are still counted at their true times.
 
+**Why that cost stays.** Take a tool that wakes after 10 s, and whose last buffered frame is half a second old. Either the link was quiet for that half second,
+or the tool's buffer was full and it dropped a connection. The pipe gives the same bytes at the same times. The first case asks for no gap and the second for one.
+Even a gap of that half second alone would mark the records of 18 s on either side. It does not help to see that the pipe never filled while the agent slept, since the tool may have slept too.
+
 **Tests.** `pipe_pace::tests::a_backlog_shows_once_…` in `crates/agent`, and `live::the_time_after_a_pipes_backlog_…` in `crates/cli`.
+`pipe_pace::tests::a_pipe_that_stalls_within_max_lag_…` shows the cost, and is expected to fail.

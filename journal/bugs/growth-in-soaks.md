@@ -1,4 +1,4 @@
-# Descriptors and an agent's memory grew in soaks (the memory is still open)
+# Descriptors and an agent's memory grew in soaks
 
 **Seen.** In two [soaks of the check of the promises](../promise-check.md#the-soak), one node's descriptors crept from 58 to 78, and an agent that generated 12 taps' traffic grew by 20 MiB.
 
@@ -25,6 +25,14 @@ Two runs without faults point to the allocator's keeping what bursts have used, 
 - Built with the C library's allocator, an agent of 14 taps had 75 MiB in use at the start of 400 s, 94 in a burst and 75 at the end, while its resident memory rose from 112 to 153.
 - With batches and commits of 40 ms and light traffic, 250 s have the steps of over three hours. The agent went from 47 to 51 MiB and each node from 10 or 11 to 12, nearly all in the first half.
 
-Neither excludes a leak that needs faults. Where the growth ends was not measured, and no test shows it.
+Neither excluded a leak that needs faults. So we ran the soak of 12 pipes again for 35 minutes, with 114 events and that build, which is a little older than 0.4.0.
+It logged the least heap in use in every 20 s:
+
+| MiB | minute 1 | 3–12 | 12–23 | 23–30 | 30–35 |
+|---|--:|--:|--:|--:|--:|
+| in use | 100–103 | 96–100 | 97–100 | 97–100 | 100–103 |
+
+Meanwhile its resident memory rose from 148 to 183 MiB. So the growth is no leak: it is freed memory that the allocator keeps, after faults have filled the buffers.
+What is in use is bounded by `--buffer`. Where the allocator's share levels off was not measured, and a leak of under 10 MiB an hour would not have shown.
 
 **Tests.** `a_pool_closes_its_link_to_a_node_that_has_left` in `crates/net`, and `a_calendar_does_not_keep_the_memory_of_its_largest_burst` in `tools/traffic`.

@@ -39,5 +39,9 @@ With pauses of 10, 23 and 40 s none is whole and wrong, and every packet is coun
 ## What cannot be known
 Whether a pipe that has had longer pauses is quiet or held up. If its tool stalls for over `idle-timeout`, records can still close whole without its frames.
 
+A link that falls quiet and a tool that is stopped both give no byte, for as long as the records can wait. `a_pipe_with_rare_frames_or_bursts_is_quiet` and
+`a_sparse_or_young_pipe_that_stalls_…` feed the very same frames and silence, and demand opposite answers. So no rule passes both. To side with the second would make every
+record in the cluster partial whenever one pipe's link rests for 18 s. Other thresholds only move the line. Looking at the writer's process would miss `ssh`, and a tool that hangs without being stopped.
+
 ## Tests
 `pipe_pace::tests` in `crates/agent`. Among them `a_sparse_or_young_pipe_that_stalls_…` is expected to fail.

@@ -1,13 +1,20 @@
-# A quiet pipe's agent is given up on before `max-lag` is over
+# A quiet pipe's agent was given up on before `max-lag` was over
 
-Open. **Found by** an independent tester of the fixes.
+**Found by** an independent tester of the fixes.
 
-**How it shows.** The agent of a sparse pipe was paused for 22.5 to 23.5 s, with a `max-lag` of 24 s. The cluster gave up on it, and the packets of the pause
-were refused and went to the spool. The time is a gap, so no record is whole and wrong. Release 0.3.0 does the same, with a gap that is 2 to 4 s shorter.
+**How it showed.** The agent of a sparse pipe was paused for 22.5 to 23.5 s, with a `max-lag` of 24 s. The cluster gave up on it, and the packets of the pause
+were refused and went to the spool.
 
-**Cause**, by reading. A quiet pipe's watermark trails by the 2 s for which its tool may buffer a frame, and the nodes count that as lag.
+**Cause.** A quiet pipe's watermark trails by the 2 s for which its tool may buffer a frame, and stands for 1 s more after a pause. The nodes counted both as lag.
+By reading, they did the same with the 2.5 s for which a network card's batches wait for its drop counters.
 
-**No fix was tried.** The nodes do not know that a tap is a pipe. To allow every tap 2 s more would delay all records after any tap's failure.
-Raise `max-lag` by 2 s, or use `--interface`.
+**Fix.** Each heartbeat says by how much its source may trail, and nodes allow for up to 3 s of that. A tap that stays silent is given up on `max-lag` after it stopped, as before.
+The tester's pauses of 22.5, 23 and 23.5 s now lose no packet. 0.4.0 lost the connection in both that we ran.
 
-**Test.** `pipe_pace::tests::a_quiet_pipes_agent_can_stall_…` in `crates/agent` is expected to fail. It shows only the agent's side.
+**The wrong guess** was that any allowance would delay all records after a tap's failure. It need not lengthen the wait for a silent tap.
+
+**Cost.** A number more in each heartbeat. A pipe or card that is heard, and keeps falling behind, is given up on up to 3 s later. A node that has restarted and has not heard the tap
+does not know its delay. The pause is still [a gap](drops-behind-a-backlog.md). No real network card was tried.
+
+**Tests.** `a_tap_whose_source_makes_it_trail_is_waited_for_…` in `crates/cluster` failed on the old code. `pipe_pace::tests::a_quiet_pipes_agent_can_stall_…` in `crates/agent` checks that a pipe asks for enough.
+Its earlier form could pass only if a pipe's frames were waited for half as long.

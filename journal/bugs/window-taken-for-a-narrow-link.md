@@ -27,5 +27,12 @@ the start of each step, when a narrow link's queue is still short.
 - A narrow link that carries a window within 600 ms is excused, and its tap is not given up on. With batches of 2 s that takes a step of over three windows.
 - A node that is so short of processor that it reads a message 600 ms late still charges the tap for part of that time.
 
+**Why the first two stay.** A node cannot have more on its way than it has memory for, so it gets at most one window in each round trip. To keep up it must pass its budget, as 0.3.0 did.
+That is too little memory for the traffic, which [the promises](../../docs/promises.md#when-records-are-late) exclude, and its late records are counted.
+
+For the second, we considered judging a message by the link's own round trip, and not by 600 ms. But a link that takes 32 ms for each slice and a node that takes 32 ms to read it
+send the same credits at the same times. One asks that the tap be given up on, and the other that it never be. A tighter limit would refuse healthy taps' packets whenever a small node is short of processor.
+Only the kernel's figures for the connection might tell them apart, and those were not tried.
+
 **Tests,** in `crates/protocol`: `a_distant_node_with_a_small_window_does_not_show_as_lag` and `a_narrow_link_shows_as_lag_though_its_steps_come_in_parts`.
 `a_narrow_link_shows_as_lag_though_it_carries_a_window_promptly` is expected to fail.

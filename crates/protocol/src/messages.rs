@@ -47,6 +47,9 @@ pub struct Heartbeat {
     /// The capture time that the tap has sent, plus any backlog that the cluster has caused by withholding
     /// credit or moving a shard. A node measures the tap's lag by it.
     pub watermark_us: u64,
+    /// By how much a healthy watermark of this source may trail the present, beyond the batch that it is filling.
+    /// That is not held against the tap.
+    pub source_delay_us: u64,
     /// A live tap's batches up to the watermark that this link has not been told of, in order.
     pub seals: Vec<Seal>,
     /// Where the input ended, once it has.

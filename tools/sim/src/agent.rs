@@ -211,7 +211,7 @@ impl World<'_> {
         }
     }
 
-    fn capture(&mut self, index: usize) {
+    pub fn capture(&mut self, index: usize) {
         let tap = self.agents[index].tap;
         let (clock_us, live, now) = (self.capture_clock_us(tap), self.scenario.is_live(tap), self.steady());
         let agent = &mut self.agents[index];

@@ -34,6 +34,8 @@ mod replacing;
 #[cfg(test)]
 mod restarts;
 mod scenario;
+#[cfg(test)]
+mod sealing;
 mod settings;
 mod silence;
 mod sink;

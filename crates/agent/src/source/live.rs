@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::Slicing;
 use super::holdback::Holdback;
-use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress};
+use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress, SOURCE_DELAY_US};
 use super::recording::Capture;
 use crate::shared::{Delivery, Shared};
 
@@ -244,6 +244,7 @@ pub fn capture(
 ) -> anyhow::Result<()> {
     let mut feed = LiveFeed::start(shared, slicing, interface.started_us());
     feed.holdback = Holdback::new(interface.counter_delay_us());
+    shared.state.lock().buffer.source_delay_us = interface.counter_delay_us();
     feed.guard.trust_all_frames();
     let (mut was_up, mut had_lro, mut closing_us) = (true, false, None);
     let mut rounds = || loop {
@@ -288,6 +289,7 @@ pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> 
         "a pipe may not tell in time what its capture drops, so records may lack packets without being partial; \
          use --interface if you can"
     );
+    shared.state.lock().buffer.source_delay_us = SOURCE_DELAY_US;
     if pipe.may_have_statistics() {
         feed.holdback = Holdback::new(PIPE_DELAY_US);
     }

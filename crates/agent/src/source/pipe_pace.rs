@@ -8,6 +8,8 @@ pub(super) const PIPE_DELAY_US: u64 = 2 * SECOND;
 /// what waits in the pipe.
 const ASLEEP_US: u64 = SECOND / 2;
 const CATCH_UP_US: u64 = SECOND;
+/// What the nodes are asked to allow for those two.
+pub(super) const SOURCE_DELAY_US: u64 = PIPE_DELAY_US + CATCH_UP_US;
 /// Frames are regular once they have come for `REGULAR_US` with no pause longer than `PAUSE_US`.
 const PAUSE_US: u64 = 5 * SECOND;
 const REGULAR_US: u64 = 30 * SECOND;
@@ -218,14 +220,26 @@ mod tests {
         assert!(!passes.contains(&true), "the watermark passed frames that were held up");
     }
 
-    /// An open bug: see journal/bugs/quiet-pipe-has-less-than-max-lag.md.
     #[test]
-    #[should_panic(expected = "is over max-lag behind")]
     fn a_quiet_pipes_agent_can_stall_for_nearly_max_lag() {
         let pace = &mut after_frames(0, 1000);
         let Reached(watermark_us) = silence(pace, 20..10_001) else { panic!("a quiet pipe goes on") };
         let woke_us = us(10_000) + pace.max_lag_us - SECOND;
-        assert!(woke_us - watermark_us <= pace.max_lag_us, "the tap is over max-lag behind when it wakes");
+        assert!(
+            woke_us + CATCH_UP_US - (watermark_us + SOURCE_DELAY_US) <= pace.max_lag_us,
+            "the tap is over max-lag behind when it wakes"
+        );
+    }
+
+    /// An open bug: see journal/bugs/drops-behind-a-backlog.md.
+    #[test]
+    #[should_panic(expected = "a stall within max-lag is a gap")]
+    fn a_pipe_that_stalls_within_max_lag_and_drops_nothing_has_no_gap() {
+        let pace = &mut after_frames(40_000, 500);
+        pace.was_held_up(us(40_000), 250 * MILLISECOND);
+        silence(pace, 40_020..50_000);
+        (40_500..=50_000).step_by(500).for_each(|ms| pace.handle_frame(us(ms)));
+        assert!(!pace.was_held_up(us(50_000), 250 * MILLISECOND), "a stall within max-lag is a gap");
     }
 
     #[test]

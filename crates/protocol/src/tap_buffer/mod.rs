@@ -106,6 +106,8 @@ pub struct TapBuffer {
     pub spool: SpoolState,
     /// Likewise.
     pub is_dark: bool,
+    /// Likewise. See [`Heartbeat::source_delay_us`].
+    pub source_delay_us: u64,
     /// Whether the agent before this one left the tap busy or dark, so that the time until the first frame is a gap.
     /// The driver may know that at the start, and so may a node.
     pub was_busy: bool,
@@ -205,6 +207,7 @@ impl TapBuffer {
             counters: TapCounters::default(),
             spool: SpoolState::default(),
             is_dark: false,
+            source_delay_us: 0,
             was_busy: false,
             first_frame_us: 0,
             is_provisional: false,
@@ -482,6 +485,7 @@ impl TapBuffer {
         session.told_us = seals.last().map_or(session.told_us, |seal| *seal.ends_us.end());
         Some(Heartbeat {
             watermark_us,
+            source_delay_us: self.source_delay_us,
             seals,
             end: self.end,
             counters: self.counters.clone(),

@@ -20,8 +20,8 @@ use crate::state::{ClusterState, Tap};
 use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_slice::Grid;
 use crosstap_timing::{
-    DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US,
-    SECOND, SILENT_US, SteadyTime,
+    DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, LINK_TIMEOUT_US, PROMPT_CLOSE_US,
+    RECONNECT_US, RUN_ON_US, SECOND, SILENT_US, SteadyTime,
 };
 use holds::Holds;
 use transit::Transit;
@@ -30,6 +30,8 @@ use transit::Transit;
 const PASSES_KEPT: usize = 1 << 14;
 /// At how many of its open records' batches a commit looks for the least lag.
 const LAG_SAMPLES: u64 = 32;
+/// The most that a tap is allowed for its source's delay.
+const MAX_SOURCE_DELAY_US: u64 = 3 * SECOND;
 /// While no tap is heard, a committed lag below this is put down to outages, and not to a replay of old traffic.
 const OLD_TRAFFIC_US: u64 = 3600 * SECOND;
 
@@ -127,6 +129,14 @@ impl TapLag {
             .then_some(heard_us.max(tap.given_up_us).max(tap.from_us))
     }
 
+    /// Call it before any sign of life is noted. A narrow link is never silent for long, so what waited out such a silence
+    /// was no backlog, even if the link has outlasted it.
+    fn end_silence(&mut self, now: SteadyTime) {
+        if now - self.heard_at.max(self.sending_at) > LINK_TIMEOUT_US {
+            self.holds.handle_closed();
+        }
+    }
+
     fn is_back(&self, present_us: u64, now: SteadyTime, step_us: u64, max_lag_us: u64) -> bool {
         now - self.heard_at <= SILENT_US
             && self.watermark_us().is_some()
@@ -139,9 +149,13 @@ impl TapLag {
             _ if self.has_ended() => now - self.heard_at,
             // A watermark moves by batches, and the capture goes on between them.
             Some(own) => {
-                let trails_us =
-                    present_us.saturating_sub(own.capture_us + (now - own.at).min(step_us) + self.paused_us);
-                let stopped_at = self.heard_at.min(own.at + step_us.min(RUN_ON_US));
+                let delay_us =
+                    self.last.as_ref().map_or(0, |beat| beat.source_delay_us.min(MAX_SOURCE_DELAY_US));
+                let reached_us = own.capture_us + (now - own.at).min(step_us) + self.paused_us + delay_us;
+                let trails_us = present_us.saturating_sub(reached_us);
+                // An agent that is back may need that long to move its watermark. One that stays silent gets no more time.
+                let waking_us = if now - self.heard_at <= SILENT_US { delay_us } else { 0 };
+                let stopped_at = self.heard_at.min(own.at + step_us.min(RUN_ON_US) + waking_us);
                 trails_us.max(now - stopped_at)
             }
             None => match self.awaited_from_us {
@@ -200,6 +214,7 @@ impl LagTracker {
     ) {
         let is_live = cluster.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
         let lag = &mut self.taps[usize::from(tap)];
+        lag.end_silence(now);
         let capture_us = beat.watermark_us;
         let transit_us = beat.clock.map_or(0, |sample| lag.transit.handle_sample(sample, now));
         if capture_us > 0 && lag.watermark.is_none_or(|known| known.capture_us != capture_us) {
@@ -211,7 +226,9 @@ impl LagTracker {
     }
 
     pub fn handle_sending(&mut self, now: SteadyTime, tap: TapId) {
-        self.taps[usize::from(tap)].sending_at = now;
+        let lag = &mut self.taps[usize::from(tap)];
+        lag.end_silence(now);
+        lag.sending_at = now;
     }
 
     pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId, by_agent: bool) {

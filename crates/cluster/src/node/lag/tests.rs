@@ -312,6 +312,46 @@ fn long_batches_neither_shorten_the_wait_nor_make_a_tap_look_later_than_it_is() 
     }
 }
 
+/// The last tap's watermark trails by 2 s, and it says `source_delay_us`. Batches are of 2 s. Its agent is paused, and then
+/// stands for a second, as a pipe's does. Returns after how many milliseconds of that a node votes to give it up.
+fn vote_after_pause_ms(source_delay_us: u64, paused_at_ms: u64, pause_ms: u64) -> Option<u64> {
+    let mut node = Listener::new();
+    node.listen(1, Some(2));
+    node.cluster.layout.step_us = DEFAULT_BATCH_US;
+    node.lags.sync(&node.cluster, node.now);
+    let paused_at = node.now + 40 * SECOND + paused_at_ms * MILLISECOND;
+    let (woke_at, mut own_us) = (paused_at + pause_ms * MILLISECOND, 0);
+    while node.now < woke_at + 5 * SECOND {
+        node.now += HEARTBEAT_US;
+        let watermark_us = node.cluster.layout.floor(node.present_us());
+        for tap in 0..2 {
+            let beat = Heartbeat { watermark_us, ..Default::default() };
+            node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
+        }
+        if node.now <= paused_at || node.now > woke_at + SECOND {
+            own_us = watermark_us - 2 * SECOND;
+        }
+        if node.now <= paused_at || node.now >= woke_at {
+            let beat = Heartbeat { watermark_us: own_us, source_delay_us, ..Default::default() };
+            node.lags.handle_heartbeat(&node.cluster, node.now, 2, beat);
+        }
+        if node.lags.review(&node.cluster, node.now, true).iter().any(|report| report.give_up_us > 0) {
+            return Some(node.now.saturating_since(paused_at) / MILLISECOND);
+        }
+    }
+    None
+}
+
+#[test]
+fn a_tap_whose_source_makes_it_trail_is_waited_for_as_long_as_any_other_and_no_longer() {
+    for at_ms in (0..2000).step_by(250) {
+        assert_eq!(vote_after_pause_ms(3 * SECOND, at_ms, 29_500), None, "{at_ms}");
+        for source_delay_us in [3 * SECOND, u64::MAX] {
+            assert_eq!(vote_after_pause_ms(source_delay_us, at_ms, 60_000), Some(patience_ms(0, at_ms)));
+        }
+    }
+}
+
 #[test]
 fn lag_is_measured_against_the_foremost_right_clock_even_if_most_taps_trail() {
     let mut listener = Listener::new();
@@ -455,8 +495,24 @@ fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_rest
 fn on_a_narrow_link_a_deadline_waits_for_the_watermark() {
     let mut node = Listener::new();
     let end_us = node.present_us() + SECOND;
-    node.listen(9, None);
+    for _ in 0..9 {
+        node.listen(1, None);
+        node.lags.handle_sending(node.now, 2);
+    }
     node.hear(end_us - SECOND, Vec::new());
     node.hear(end_us, vec![seal(end_us, 8 * SECOND)]);
     assert_eq!(node.counted_us(end_us - 1), 0);
+}
+
+#[test]
+fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it() {
+    for is_in_a_message in [false, true] {
+        let mut node = Listener::new();
+        let end_us = node.present_us() + HEARTBEAT_US;
+        node.listen(25, None);
+        is_in_a_message.then(|| node.lags.handle_sending(node.now, 2));
+        node.hear(end_us - HEARTBEAT_US, Vec::new());
+        node.hear(end_us, vec![seal(end_us, 24 * SECOND)]);
+        assert_eq!(node.counted_us(end_us - 1), 24 * SECOND);
+    }
 }
