@@ -4,6 +4,7 @@
 
 use std::collections::BTreeSet;
 
+use crosstap_protocol::status::TapState;
 use crosstap_timing::{MILLISECOND, SECOND};
 
 use crate::check;
@@ -119,4 +120,25 @@ fn a_leader_that_is_fenced_leaves_its_office() {
         assert_ne!(world.raft.leader, Some(node));
         vec![node]
     });
+}
+
+#[test]
+fn a_tap_that_most_nodes_go_on_without_is_missing_to_the_leader_that_hears_it() {
+    let profile = "lone-syns,taps=3,pps=200,duration=90s".into();
+    let scenario = Scenario { profile, ..Scenario::calm(1, 3, 3, 6) };
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.run_until(20 * SECOND).unwrap();
+    let leader = world.raft.leader.unwrap();
+    world.network.cuts.extend((0..3).filter(|&node| node != leader).map(|node| Cut::NodeFromTap(node, 0)));
+    let states_at = |world: &mut World, time_us| {
+        world.run_until(time_us).unwrap();
+        let statuses = world.hosts[..3].iter().map(|host| host.process.as_ref().unwrap().node.status());
+        Vec::from_iter(statuses.map(|status| (status.taps[0].state, status.taps[1].state)))
+    };
+    for time_us in (50 * SECOND..60 * SECOND).step_by(330_000) {
+        assert_eq!(states_at(world, time_us), [(TapState::Missing, TapState::Live); 3], "{time_us}");
+    }
+    world.network.cuts.clear();
+    assert_eq!(states_at(world, 70 * SECOND), [(TapState::Live, TapState::Live); 3]);
 }

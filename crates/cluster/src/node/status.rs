@@ -66,12 +66,19 @@ impl Node {
         });
         let (front_us, highest_us) =
             (self.lags.front_us(cluster, self.clocks.latest_us(cluster, now)), cluster.highest_position_us());
+        // This node may hear a tap that the shards of others go on without.
+        let is_passed_over = |id: usize, tap: &Tap| {
+            let mut lags = reports().flat_map(|report| &report.lags);
+            tap.given_up_us >= committed_us.max(tap.recovered_from_us + 1)
+                && lags.any(|lag| usize::from(lag.tap) == id && lag.give_up_us > 0)
+        };
         let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {
             let lag = self.lags.of(id);
             TapStatus {
                 name: tap.spec.name.clone(),
                 site: tap.spec.site.clone(),
                 state: match tap_state(tap, self.lags.silence_us(id, now), lag.watermark_us(), highest_us) {
+                    TapState::Live | TapState::Silent if is_passed_over(id, tap) => TapState::Missing,
                     TapState::Live if lag.last.as_ref().is_some_and(|beat| beat.is_dark) => TapState::Missing,
                     state => state,
                 },
