@@ -84,7 +84,7 @@ fn a_recording_takes_over_from_one_that_was_killed_after_it_had_read_to_its_end(
     let _piped = Job::start(rig.command("tap --name a --read -").stdin(input));
     std::thread::spawn(move || pipe.write_all(&bytes));
     let other = Job::start(&mut rig.command("tap --name b --read b.pcap"));
-    rig.cluster.wait_for("the end of both", LIMIT, |status| status.finished).unwrap();
+    rig.cluster.wait_for("finish", LIMIT, |status| status.finished).unwrap();
     other.succeeds();
     let (analysis, analysed) = analyse(&rig, "a.pcap b.pcap");
     analysis.succeeds();

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_protocol::clock::{
-    ClockSample, ClockSource, RemoteClock, Role, TAPS_PASSED_ON, TieBreakers, position_ahead_us, vote,
+    ClockSample, ClockSource, POSITION_MARGIN_US, RemoteClock, Role, TAPS_PASSED_ON, TieBreakers,
+    position_ahead_us, vote,
 };
 
 use crate::node::LinkId;
@@ -104,7 +105,10 @@ impl NodeClocks {
             // But the first few clocks that a new node hears must not decide a tie.
             let previous_us = self.compared.map(|(time_us, at)| time_us.saturating_add(now - at));
             let previous_us = previous_us.filter(|_| !self.is_new(now));
-            let winner = vote(&sources, &TieBreakers { previous_us, ..tie_breakers });
+            // Nothing is refused by this vote, so a tie needs no margin beyond a batch to go against a clock.
+            let position_us =
+                (tie_breakers.position_us + POSITION_MARGIN_US).saturating_sub(cluster.layout.step_us);
+            let winner = vote(&sources, &TieBreakers { previous_us, position_us, ..tie_breakers });
             self.compared = winner.map(|winner| (winner.time_us, now));
         }
         let agrees = |source: &ClockSource| {
@@ -250,15 +254,20 @@ mod tests {
 
     #[test]
     fn deadlines_keep_the_taps_time_through_a_stall_though_the_nodes_own_clock_is_behind() {
-        let (cluster, mut clocks) = (ClusterState::sample(&[EPOCH_US]), NodeClocks::default());
-        for us in (0..30).map(|second| second * SECOND) {
+        (3..20).for_each(|behind_s| keeps_the_taps_time(behind_s * SECOND));
+    }
+
+    fn keeps_the_taps_time(own_behind_us: u64) {
+        let mut clocks = NodeClocks::default();
+        for us in (0..40).map(|second| second * SECOND) {
             let now = SteadyTime::from_micros(us);
+            let cluster = ClusterState::sample(&[EPOCH_US + us.min(10 * SECOND)]);
             let sample = |host, behind_us| {
                 let read = Now { steady: now, uptime_us: us, wall_us: EPOCH_US + us - behind_us };
                 HostClock::new(ClockId { host, process: host }, read).sample(read)
             };
-            clocks.handle_own(sample(99, 15 * SECOND), now);
-            clocks.handle_node(NodeId(0), Some(sample(99, 15 * SECOND)), now);
+            clocks.handle_own(sample(99, own_behind_us), now);
+            clocks.handle_node(NodeId(0), Some(sample(99, own_behind_us)), now);
             clocks.handle_tap(0, Some(sample(0, 0)), now);
             clocks.vote(&cluster, now);
             assert_eq!(clocks.deadline_time_us(now), Some(EPOCH_US + us));

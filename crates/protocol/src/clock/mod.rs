@@ -32,7 +32,7 @@ const CLOCK_JUMP_US: u64 = 10 * MILLISECOND;
 
 /// How far the committed position can be ahead of a right clock, beyond `max-skew`. A tap is declared from a few
 /// seconds ahead, and the position goes there if all other taps end.
-const POSITION_MARGIN_US: u64 = 10 * SECOND;
+pub const POSITION_MARGIN_US: u64 = 10 * SECOND;
 
 /// How far the committed position is ahead of a clock, if that is too far for both to be right.
 pub fn position_ahead_us(position_us: u64, clock_us: u64, max_skew_us: u64) -> Option<u64> {
