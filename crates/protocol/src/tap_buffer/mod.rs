@@ -595,6 +595,10 @@ impl TapBuffer {
 
     fn release_acked(&mut self, shard: ShardId) {
         while let Some(ack) = self.queues[shard.index()].pop_acked(self.took_over) {
+            // A live feed's start is a gap anyway, and a predecessor has had that time.
+            if !(self.hello.live || self.took_over) {
+                self.queues[shard.index()].mark_refused_start(ack.step_start_us);
+            }
             self.record_ack(ack);
         }
     }

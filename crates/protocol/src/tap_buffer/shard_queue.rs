@@ -80,6 +80,14 @@ impl ShardQueue {
         })
     }
 
+    /// If the shard was past this step when it met the feed, connections lack packets where it goes on.
+    pub fn mark_refused_start(&mut self, step_start_us: u64) {
+        let start = self.refused.within(0..u64::MAX).next();
+        if let Some(start) = start.filter(|span| span.start == 0 && span.contains(&step_start_us)) {
+            self.gaps.insert(start.end..start.end + 1);
+        }
+    }
+
     pub fn can_drop(&self) -> bool {
         self.held.back().is_some_and(|&(step_start_us, _)| step_start_us >= self.ever_sent_us)
     }

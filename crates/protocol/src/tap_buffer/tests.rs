@@ -279,6 +279,25 @@ fn a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_p
 }
 
 #[test]
+fn a_recording_that_began_before_the_shards_position_has_a_gap_there() {
+    let gaps = |first_s, is_read_first: bool| {
+        let buffer = &mut tap(false);
+        let read = |buffer: &mut TapBuffer| (first_s..6).for_each(|second| push(buffer, second));
+        is_read_first.then(|| read(buffer));
+        connect(buffer, 0);
+        buffer.handle_message(0, ack(1, 3, Spans::before(3 * SECOND)));
+        (!is_read_first).then(|| read(buffer));
+        let parts = sent(buffer, 0).into_iter().flat_map(|message| match message {
+            ToNode::Data(data) => data.parts,
+            _ => Vec::new(),
+        });
+        Vec::from_iter(parts.filter_map(|part| part.gaps.within(0..u64::MAX).next().map(|gap| gap.start)))
+    };
+    assert_eq!([gaps(2, true), gaps(2, false)], [[3 * SECOND]; 2]);
+    assert!(gaps(3, true).is_empty() && gaps(4, false).is_empty());
+}
+
+#[test]
 fn a_shard_that_has_gone_back_to_an_older_state_is_fed_again_with_a_gap() {
     let buffer = &mut tap(true);
     (0..9).for_each(|second| push(buffer, second));
