@@ -173,7 +173,12 @@ fn becomes_live(rig: &mut Rig) -> bool {
 fn a_mirror_stays_dark_if_its_agent_moves_while_all_nodes_restart() {
     let mut rig = rig_after_darkness();
     let _agent = start(&mut rig, "elsewhere");
-    assert!(!becomes_live(&mut rig), "the darkness is forgotten");
+    let later_us = wall_us() + 5_000_000;
+    let goes_on = |status: &Status| {
+        assert_eq!(status.taps[0].state, TapState::Missing, "the darkness is forgotten");
+        status.taps[0].watermark_us > Some(later_us)
+    };
+    rig.cluster.wait_for("hear the agent go on", LIMIT, goes_on).unwrap();
 }
 
 /// Frames that make a pipe regular at once, the last of them `age_s` old.
