@@ -1,7 +1,9 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::state::TapChange;
+use crate::object::Object;
+use crate::state::{Delta, TapChange};
+use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
 use crosstap_protocol::seals::Seal;
 use crosstap_timing::{DEFAULT_BATCH_US, HEARTBEAT_US, MILLISECOND, SECOND, SteadyTime};
 
@@ -166,6 +168,27 @@ fn taps_far_behind_the_committed_time_are_given_up_on_however_many_they_are() {
     let (node, old) = (&mut Listener::new(), Some(900));
     assert_eq!(overdue_taps(node, 1, [Some(0), old, old]), [1, 2]);
     assert_eq!(overdue_taps(node, 50, [None, old, old]), [0, 1, 2], "the last records must come out");
+}
+
+#[test]
+fn open_connections_are_not_kept_waiting_for_taps_that_are_all_far_behind_them() {
+    let (node, commit) = (&mut Listener::new(), CommitId { node: NodeId(0), epoch: 0, sequence: 1 });
+    let object = Object::new(ObjectId { commit, content: Content::Delta(ShardId(0)) }, Default::default());
+    let with_open = |node: &mut Listener, open_connections| {
+        let delta =
+            Delta { object: object.to_ref(Default::default()), position_us: OFFSET_US, open_connections };
+        Arc::make_mut(&mut node.cluster.shards[0]).chain = vec![delta];
+    };
+    with_open(node, 1);
+    assert_eq!(overdue_taps(node, 1, [Some(900); 3]), [0, 1, 2], "the open connections wait");
+    node.restart();
+    overdue_taps(node, 4, [Some(900); 3]);
+    let reports = node.lags.review(&node.cluster, node.now, true);
+    assert!(reports.len() == 3 && reports.iter().all(|report| report.give_up_us > OFFSET_US), "{reports:?}");
+
+    // Going on any further would refuse their packets for good.
+    with_open(node, 0);
+    assert_eq!(node.lags.review(&node.cluster, node.now, true), []);
 }
 
 #[test]
