@@ -17,6 +17,7 @@ Otherwise it waits as before. The tester's runs, with one node and with three, n
 ## Covered later
 Restarts that are too quick to hear the taps, or beside a wrong clock, and a node that dies between an upload and its report, all lead to a second upload.
 That is now [dated by the first](late-for-a-second-upload.md). With a clock that is 0.4 s or a minute off, `nodes_that_restart_over_and_over_count_none_late_beside_a_wrong_clock` counts none.
+But a restarted node's own wrong clock could still [date its first commit](two-seeds-that-fail.md).
 
 ## Tests
 `lateness::tests::nodes_that_restart_over_and_over_count_their_files_from_their_first_upload` in the simulator, which counted 469 late records

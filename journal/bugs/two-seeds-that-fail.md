@@ -18,7 +18,7 @@ Once the taps were found to be in series, every ACK that had trailed was taken f
 **How it showed.** A lone node's clock had stepped by two minutes. After its restart, `status` gave a worst delay of 9.1 s where it was 10.5 s.
 
 **Cause.** A node voted on the time four times a second. Its first commit came between hearing the taps and the next vote, so its deadlines began by the node's own clock, and ended by the right one.
-That file's delay read as 0. A clock that is behind errs the other way.
+That file's delay read as 0. A clock that is behind errs the other way: an independent tester of the core restarted a node with its clock an hour behind, and had 344 punctual records counted as late. That run now counts none.
 
 **Fix.** A node also votes as soon as it hears a tap's clock, which comes before that tap's slices. In its first 3 s, no earlier vote decides a tie.
 

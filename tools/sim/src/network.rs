@@ -24,6 +24,8 @@ pub enum Cut {
 
 pub struct Network {
     pub sites: usize,
+    /// One way, between two sites.
+    pub distance_us: u64,
     pub cuts: Vec<Cut>,
     /// How much longer every message from a tap takes, as when all nodes are starved.
     pub tap_delay_us: u64,
@@ -36,7 +38,7 @@ impl Network {
     }
 
     pub fn delay_us(&self, from: Party, to: Party) -> u64 {
-        let distance_us = if self.site(from) == self.site(to) { MILLISECOND / 5 } else { 20 * MILLISECOND };
+        let distance_us = if self.site(from) == self.site(to) { MILLISECOND / 5 } else { self.distance_us };
         distance_us + if matches!(from, Party::Tap(_)) { self.tap_delay_us } else { 0 }
     }
 

@@ -415,3 +415,19 @@ fn a_retirement_is_not_dated_back_by_a_restart_while_no_tap_is_heard() {
         assert!(retire(&with(DEFAULT_MAX_LAG_US), 111).is_some_and(|(took, from)| took <= 5 && from <= 114));
     }
 }
+
+#[test]
+fn distant_nodes_catch_up_in_time_after_a_cut_of_22_s() {
+    for (kind, at_ms) in
+        [Kind::CutSite, Kind::CutTapsOff].into_iter().flat_map(|kind| [(kind, 30_500), (kind, 31_700)])
+    {
+        let cut = Fault { at_us: at_ms * MILLISECOND, ..fault(&(kind, Some(1), 0, 22)) };
+        let scenario = scenario(DEFAULT_MAX_LAG_US, vec![cut]);
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        // Raft's model has fewer round trips than the real one, so this is twice what may be.
+        world.network.distance_us = 280 * MILLISECOND;
+        world.run().unwrap();
+        assert_eq!(world.raft.cluster.totals.late_records, 0, "{kind:?} at {at_ms} ms");
+    }
+}

@@ -130,7 +130,12 @@ impl<'a> World<'a> {
             now_us: 0,
             events: BTreeMap::new(),
             scheduled: 0,
-            network: Network { sites: scenario.sites, cuts: Vec::new(), tap_delay_us: 0 },
+            network: Network {
+                sites: scenario.sites,
+                distance_us: 20 * MILLISECOND,
+                cuts: Vec::new(),
+                tap_delay_us: 0,
+            },
             raft: Raft::new(ClusterState::genesis(
                 scenario.layout,
                 scenario.rules.into(),

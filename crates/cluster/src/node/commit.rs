@@ -76,10 +76,9 @@ impl InFlight {
         (now - self.started_at).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
     }
 
-    /// What each worker may analyse for a commit, judging by this one, which has just ended.
-    pub fn ration(&self, now: SteadyTime, tuning: &Tuning) -> Ration {
-        let packets = self.counters.totals.packets / tuning.workers as u64;
-        Ration::after(packets, now - self.started_at, tuning.commit_interval_us)
+    /// How many packets of each worker it holds, and how long it has taken.
+    pub fn effort(&self, now: SteadyTime, tuning: &Tuning) -> (u64, u64) {
+        (self.counters.totals.packets / tuning.workers as u64, now - self.started_at)
     }
 
     pub fn handle_cut(&mut self, cx: &mut Context, worker: usize, cut: Cut) {

@@ -32,7 +32,8 @@ impl Node {
             return;
         }
         if let Some(commit) = self.commit.take_if(|commit| commit.id.sequence <= me.last_commit) {
-            self.waits.handle_committed(commit.ration(self.cx.now, &self.tuning));
+            let (packets, took_us) = commit.effort(self.cx.now, &self.tuning);
+            self.waits.handle_committed(packets, took_us, self.tuning.commit_interval_us);
             let ids: Vec<_> = commit.shards.iter().map(|cut| cut.shard).collect();
             self.shards.handle_committed(commit.shards);
             self.sessions.send_acks(&mut self.cx, &self.shards, &ids);

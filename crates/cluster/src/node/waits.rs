@@ -6,7 +6,7 @@ use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
 use crosstap_timing::{
     BUSY_DUE_AFTER_US, CATCH_UP_US, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDLE_TIMEOUT_US, DUE_AFTER_US,
-    EARLY_EXPORT_INTERVAL_US, LONG_WAIT_US, SteadyTime,
+    EARLY_EXPORT_INTERVAL_US, LONG_WAIT_US, SILENT_US, SteadyTime,
 };
 
 use super::{Node, Output};
@@ -18,6 +18,8 @@ pub(super) struct Waits {
     /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
     due_us: Option<[u64; 3]>,
     ration: Ration,
+    /// How long the quickest commit without packets has taken since the wait began.
+    quickest_us: Option<u64>,
     /// When the taps that were waited for came back, or were given up on.
     ended_at: Option<SteadyTime>,
     /// The taps of every wait from which some shard of this node has not caught up.
@@ -31,8 +33,10 @@ pub(super) struct Waits {
 }
 
 impl Waits {
-    pub fn handle_committed(&mut self, ration: Ration) {
-        self.ration = ration;
+    pub fn handle_committed(&mut self, packets: u64, took_us: u64, interval_us: u64) {
+        let empty_us = (packets == 0).then_some(took_us);
+        self.quickest_us = self.due_us.and(self.quickest_us.into_iter().chain(empty_us).min());
+        self.ration = Ration::after(packets, took_us, self.quickest_us.unwrap_or(0), interval_us);
     }
 
     pub fn ration(&self) -> Option<Ration> {
@@ -105,7 +109,11 @@ impl Node {
         let schedule = &self.cx.cluster.settings.schedule;
         // A new agent's first watermark can be ahead of the clock, and take the present with it.
         let wall_us = self.clocks.deadline_time_us(self.cx.now).unwrap_or(u64::MAX);
-        let delay_us = |seen_us| self.lags.used_us(seen_us, self.cx.now).min(wall_us.saturating_sub(seen_us));
+        let delay_us = |seen_us| {
+            // A tap that was cut off sealed its batches long before they were heard. Any tap's take a moment to arrive.
+            let sealed_us = self.lags.sealed_since_us(seen_us, self.cx.now).saturating_sub(SILENT_US);
+            self.lags.used_us(seen_us, self.cx.now).max(sealed_us).min(wall_us.saturating_sub(seen_us))
+        };
         let idle_us = |seen_us| schedule.deadline_us(seen_us) - seen_us;
         // For how long a record could have been closed if the taps had gone on as they ran.
         let held_us = |seen_us| delay_us(seen_us).saturating_sub(idle_us(seen_us));

@@ -14,12 +14,15 @@ pub struct Ration {
 }
 
 impl Ration {
-    /// For the next commit, after one that took `took_us` for this many `packets` of each worker.
-    pub fn after(packets: u64, took_us: u64, interval_us: u64) -> Ration {
+    /// For the next commit, after one that took `took_us` for this many `packets` of each worker. One without packets
+    /// takes `least_us`.
+    pub fn after(packets: u64, took_us: u64, least_us: u64, interval_us: u64) -> Ration {
+        // Round trips take their time however little a commit holds.
+        let allowed_us = (least_us * 3 / 2).clamp(CATCH_UP_COMMIT_US, 2 * CATCH_UP_COMMIT_US);
         Ration {
             // However slow commits are, the node must gain on the present.
             span_us: interval_us.max(took_us * 5 / 4),
-            packets: packets.saturating_mul(CATCH_UP_COMMIT_US) / took_us.max(1),
+            packets: packets.saturating_mul(allowed_us) / took_us.max(1),
         }
     }
 
@@ -35,8 +38,15 @@ mod tests {
 
     #[test]
     fn quick_commits_grow_and_slow_ones_still_gain_on_the_present() {
-        let after = |took_us| Ration::after(1000, took_us, 2 * SECOND);
+        let after = |took_us| Ration::after(1000, took_us, SECOND / 10, 2 * SECOND);
         assert_eq!(after(SECOND / 10), Ration { span_us: 2 * SECOND, packets: 10_000 });
         assert_eq!(after(4 * SECOND), Ration { span_us: 5 * SECOND, packets: 250 });
+    }
+
+    #[test]
+    fn commits_that_are_slow_only_for_their_round_trips_grow() {
+        let took_us = SECOND * 6 / 5;
+        assert_eq!(Ration::after(1000, took_us, took_us, 2 * SECOND).packets, 1500);
+        assert_eq!(Ration::after(1000, 4 * SECOND, 4 * SECOND, 2 * SECOND).packets, 500);
     }
 }

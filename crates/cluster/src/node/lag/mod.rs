@@ -352,6 +352,11 @@ impl LagTracker {
         }
     }
 
+    /// How long ago all taps are known to have sealed `seen_us`. Zero if any has not told.
+    pub fn sealed_since_us(&self, seen_us: u64, now: SteadyTime) -> u64 {
+        self.released_since_us(seen_us, 0, now)
+    }
+
     /// The time from the pass at `index` until `at`. If nobody saw it come, it is worked back to `sent_us`.
     fn delay_since_us(&self, index: usize, sent_us: u64, at: SteadyTime) -> u64 {
         let Some(Pass { observation, witnessed }) = self.passes.get(index) else {
