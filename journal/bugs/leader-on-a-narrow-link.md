@@ -31,4 +31,12 @@ came in over its link. Now a leader that is fenced also steps down (`node/follow
 and no election finished for 42 s. Followers now say when a write is slow, and a leader stays unless most voters could do without both it and them
 (`it_stays_if_a_majority_without_it_would_need_a_slow_disk`).
 
-**Still open.** In one later run with the narrow uplink the leader went only after 10 s, and 87 records took up to 32 s.
+**A leader that had fenced itself was elected again.** Its fixer saw that in one run, with 1,787 records up to 17 s late. The old leader has the longest log. It then stayed for 19 s, probably because a
+follower that it had left over 100 entries behind did not count as able to elect another. Now every leader that hands over stays out of elections for 4 s if the others can hold one, and a voter counts for that if it
+answers (`voters_that_it_has_left_far_behind_can_elect_another_if_they_answer`). That it stays out is tested only by the long runs. If its successor dies in those 4 s, the next election can take that much longer.
+
+**Still open.** One of eight runs with the narrow uplink had 79 records up to 2 s late. The leader's entries took just under the 1 s, and it went only after 10 s. In the other runs the others' commits, which go through it, took
+2 to 2.7 s. That raises the age at which its own counts as stalled, four times theirs, from 5 s to about 10 s.
+
+It was tried to have a leader step down once its own commit is over 5 s and twice most nodes', while theirs are under 3 s. That acted in 10 of 18 runs, and one run still had 350 records up to 7 s late. It showed no gain, and
+risks elections under overload, so it was taken back. `a_leader_on_a_narrow_link_goes_in_time_though_…` in `crates/cluster` is expected to fail.

@@ -3,17 +3,18 @@
 //! Raft keeps a leader for as long as its heartbeats arrive. Those are small, and still pass a link that is too
 //! narrow for its entries or that drops large packets.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
+use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 
 use crate::Machine;
 use crate::boot::is_quorum;
-use crate::membership::{caught_up, hand_over};
-use crate::types::{Membership, Name, Raft};
+use crate::membership::{answers, hand_over};
+use crate::types::{Name, Raft, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an entry may take to commit. A sound link needs two round trips at most.
@@ -57,30 +58,31 @@ pub async fn watch<M: Machine>(raft: &Raft<M>, slow_disks: &SlowDisks) -> Infall
         if !backlog.check(log) {
             continue;
         }
-        if others_could_lead(
-            metrics.membership_config.membership(),
-            &metrics.id,
-            &caught_up(&metrics),
-            slow_disks,
-        ) {
+        if others_could_lead(&metrics, slow_disks) {
             tracing::warn!("this node leads, and steps down: its entries do not reach most voters in time");
             backlog.step_down();
-            // If the heir lacks entries it declines. Heartbeats cease all the same, so the others elect somebody.
-            raft.runtime_config().elect(false);
+            stand_back(raft);
             hand_over(raft, None).await;
             tokio::time::sleep(STAND_BACK).await;
-            raft.runtime_config().elect(true);
         }
     }
 }
 
-fn others_could_lead(
-    group: &Membership,
-    leader: &Name,
-    caught_up: &BTreeSet<Name>,
-    slow_disks: &SlowDisks,
-) -> bool {
-    is_quorum(group, |name| name != leader && caught_up.contains(name) && !slow_disks.contains(name))
+/// An heir that lacks entries declines. Heartbeats cease all the same, and this has the others elect one of their own.
+pub fn stand_back<M: Machine>(raft: &Raft<M>) {
+    let raft = raft.clone();
+    raft.runtime_config().elect(false);
+    tokio::spawn(async move {
+        tokio::time::sleep(STAND_BACK).await;
+        raft.runtime_config().elect(true);
+    });
+}
+
+/// A voter that is far behind counts, since it can vote, and the leader's link may be why it is behind.
+pub fn others_could_lead(metrics: &RaftMetrics<Types>, slow_disks: &SlowDisks) -> bool {
+    is_quorum(metrics.membership_config.membership(), |name| {
+        *name != metrics.id && answers(metrics, name) && !slow_disks.contains(name)
+    })
 }
 
 /// A leader's entries, by index.
@@ -144,7 +146,10 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use openraft::type_config::TypeConfigExt;
+
     use super::*;
+    use crate::types::Membership;
 
     /// A leader appends an entry at each check for a minute. Its disk and the commit each trail by so many checks.
     /// Gives the check at which it is first overdue.
@@ -182,14 +187,34 @@ mod tests {
         assert_eq!(overdue_at(&mut backlog, 0, 50), Some(11), "five minutes later");
     }
 
+    /// The metrics of n0, which leads five voters. All answer, and the others hold none of its entries.
+    fn far_ahead() -> (RaftMetrics<Types>, [Name; 5]) {
+        let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
+        let group = Membership::new_with_defaults(vec![names.iter().cloned().collect()], []);
+        let mut metrics = RaftMetrics::<Types>::new_initial(names[0].clone());
+        metrics.membership_config = openraft::StoredMembership::new(None, group).into();
+        let just_now = Types::now() + Duration::from_secs(3600);
+        metrics.heartbeat = Some(names.iter().map(|name| (name.clone(), Some(just_now.into()))).collect());
+        metrics.replication = Some(names.iter().map(|name| (name.clone(), None)).collect());
+        metrics.last_log_index = Some(1000);
+        (metrics, names)
+    }
+
+    #[test]
+    fn voters_that_it_has_left_far_behind_can_elect_another_if_they_answer() {
+        let (mut metrics, names) = far_ahead();
+        for (silent, expected) in [(1, true), (2, false)] {
+            metrics.heartbeat.as_mut().unwrap().remove(&names[silent]);
+            assert_eq!(others_could_lead(&metrics, &SlowDisks::default()), expected);
+        }
+    }
+
     #[test]
     fn it_stays_if_a_majority_without_it_would_need_a_slow_disk() {
-        let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
-        let (all, slow_disks) = (BTreeSet::from(names.clone()), SlowDisks::default());
-        let group = Membership::new_with_defaults(vec![all.clone()], []);
+        let ((metrics, names), slow_disks) = (far_ahead(), SlowDisks::default());
         for (slow, expected) in [(1, true), (2, false)] {
             slow_disks.note(&names[slow]);
-            assert_eq!(others_could_lead(&group, &names[0], &all, &slow_disks), expected);
+            assert_eq!(others_could_lead(&metrics, &slow_disks), expected);
         }
     }
 }

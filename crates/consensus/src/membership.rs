@@ -9,6 +9,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, RaftMetrics};
 use tokio::sync::watch;
 
+use crate::backlog::{others_could_lead, stand_back};
 use crate::boot::{Boot, is_majority, is_quorum};
 use crate::types::{Address, Membership, Name, Raft, Types};
 use crate::{Consensus, Machine, Peer};
@@ -29,6 +30,9 @@ impl<M: Machine> Consensus<M> {
     /// If this node leads, asks another voter to take over: `heir`, unless that is behind or not given.
     pub async fn step_down(&self, heir: Option<&str>) {
         if let Some(raft) = self.local.raft.get().filter(|raft| raft.is_leader()) {
+            if others_could_lead(&raft.metrics().borrow_watched(), &self.local.dialer.slow_disks) {
+                stand_back(raft);
+            }
             hand_over(raft, heir).await;
         }
     }
@@ -93,13 +97,14 @@ fn heirs(group: &Membership, leader: &Name, caught_up: &BTreeSet<Name>) -> Vec<N
     group.voter_ids().filter(|name| can_elect && name != leader && caught_up.contains(name)).collect()
 }
 
-pub fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
-    let answers = |name: &Name| {
-        let answered = metrics.heartbeat.as_ref().and_then(|answered| answered.get(name)?.as_ref());
-        answered.is_some_and(|at| at.elapsed() < CAUGHT_UP_SILENCE)
-    };
+pub fn answers(metrics: &RaftMetrics<Types>, name: &Name) -> bool {
+    let answered = metrics.heartbeat.as_ref().and_then(|answered| answered.get(name)?.as_ref());
+    answered.is_some_and(|at| at.elapsed() < CAUGHT_UP_SILENCE)
+}
+
+fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
     let peers = metrics.replication.iter().flatten().filter(|(name, held)| {
-        answers(name)
+        answers(metrics, name)
             && held
                 .as_ref()
                 .is_some_and(|held| Some(held.index + CAUGHT_UP_ENTRIES) >= metrics.last_log_index)

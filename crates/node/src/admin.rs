@@ -28,7 +28,7 @@ pub async fn serve(
     while let Some(frame) = reader.recv(MAX_ADMIN_FRAME_BYTES).await? {
         let Some(status) = node.status().await else {
             let reason = match consensus.readiness().borrow().clone() {
-                Readiness::Waiting(reason) => reason,
+                Readiness::Waiting(reason) | Readiness::Aside(reason) => reason,
                 _ => "it is starting".into(),
             };
             writer.send(&[messages::encode(&AdminReply::Unavailable(reason))]).await?;

@@ -71,6 +71,20 @@ fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
     assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
 }
 
+/// An open bug: see journal/bugs/leader-on-a-narrow-link.md.
+#[test]
+#[should_panic(expected = "the leader's link excuses its own stall")]
+fn a_leader_on_a_narrow_link_goes_in_time_though_it_slows_the_others_commits() {
+    // From 10 s on, its own commit never ends. The others' go through it, and take 2.5 s.
+    let outcome = play(5, |now_us, node, _, report| {
+        let own_us = now_us.saturating_sub(10 * SECOND);
+        report.commit_age_us = if node.0 == 0 { own_us } else { now_us % (5 * SECOND / 2) };
+        true
+    });
+    let goes_at_s = outcome.step_down.map_or(outcome.fenced[&0], |(_, second)| second);
+    assert!(goes_at_s <= 16, "the leader's link excuses its own stall");
+}
+
 /// An open bug: see journal/bugs/disks-that-all-turn-slow.md.
 #[test]
 #[should_panic(expected = "a node is fenced that is no slower than the others")]
