@@ -28,6 +28,7 @@ If it runs out of time, a silent tap has been given up on although it is not ret
 
 If no tap has been heard since the leader started, the order goes by the nodes' clocks. A lone node whose clock is then far ahead takes the cluster's time there, which `reset-time` undoes.
 Traffic that is under an hour old then passes for new. And after two restarts with over an hour of outage between commits, new traffic passes for old, so the order can still be dated back by that outage.
+`a_lag_that_a_long_outage_left_in_the_commits_dates_no_retirement_back` shows that, and is expected to fail.
 
 ## Tests
 In the simulator's `waiting.rs`: `a_retirement_holds_from_its_order_…`, which failed before, `a_retirement_waits_for_the_commits_to_reach_its_order` and
