@@ -7,6 +7,11 @@ use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND};
 /// The default of the first two releases, which their clusters keep.
 const SHORT_BATCH_US: u64 = 250 * MILLISECOND;
 
+#[test]
+fn a_second_recording_of_one_tap_that_outlasts_all_others_ends() {
+    check([1_007_000].into_iter());
+}
+
 fn check(seeds: impl Iterator<Item = u64>) {
     seeds.for_each(|seed| check_scenario(&Scenario::from_seed(seed)));
 }

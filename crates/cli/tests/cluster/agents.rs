@@ -93,6 +93,22 @@ fn a_recording_takes_over_from_one_that_was_killed_after_it_had_read_to_its_end(
 }
 
 #[test]
+fn a_further_recording_of_one_tap_alone_is_partial_and_does_not_hang() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    two_files(&rig, "seed=1");
+    succeed(&mut rig.command("replay a.pcap b.pcap"));
+    rig.cluster.wait_until_finished().unwrap();
+    let earlier = read(&rig.sink(), &mut Labels::default()).len();
+    succeed(&mut rig.command("admin set --max-lag 5s"));
+    two_files(&rig, "seed=2,start=1767229200");
+    succeed(&mut rig.command("tap --name a --read a.pcap"));
+    rig.cluster.wait_until_finished().unwrap();
+    let records = read(&rig.sink(), &mut Labels::default());
+    let partial = records.iter().filter(|record| !record.missing_taps.is_empty()).count();
+    assert!(partial > 0 && partial == records.len() - earlier, "{partial} of {}", records.len());
+}
+
+#[test]
 fn a_truncated_file_is_counted_and_reported_and_an_empty_one_holds_nobody_up() {
     let mut rig = Rig::start(1, &["a", "b", "c"], IDLE_TIMEOUT);
     let [a, _] = two_files(&rig, "seed=2");

@@ -26,6 +26,8 @@ pub(super) struct TapSessions {
     /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
     max_lag_us: u64,
+    /// When the run goes on without the taps that it still expects.
+    skip_at: Option<SteadyTime>,
 }
 
 #[derive(Default)]
@@ -178,6 +180,14 @@ impl TapSessions {
             changes: Vec::new(),
         };
         self.sessions.retain(|&id, session| session.review(cx, id, &mut review));
+        // Among live taps they are given up on like any other.
+        let expected = || (0..).zip(cx.cluster.taps.iter()).filter(|(_, tap)| tap.is_expected());
+        let waits = leads && expected().next().is_some() && !cx.cluster.has_live_tap();
+        self.skip_at = waits.then(|| self.skip_at.unwrap_or(cx.now + max_lag_us));
+        if self.skip_at.is_some_and(|skip_at| cx.now >= skip_at) {
+            self.skip_at = Some(cx.now + RETRY_US);
+            review.changes.extend(expected().map(|(id, _)| (id, TapChange::Skip)));
+        }
         if !review.changes.is_empty() {
             cx.emit(Output::Propose(Command::Taps {
                 seen_version: cx.cluster.version,

@@ -208,6 +208,13 @@ impl ClusterState {
                     (tap.until_us, tap.broken) = (None, false);
                 }
             }
+            TapChange::Skip => {
+                if tap.is_expected() && !self.has_live_tap() {
+                    let until_us = tap.from_us.max(self.highest_position_us());
+                    let tap = self.changed_tap_mut(id);
+                    (tap.until_us, tap.broken, tap.missing_from_us) = (Some(until_us), true, None);
+                }
+            }
             TapChange::GiveUp { before_us } => {
                 if before_us > tap.given_up_us && tap.feed.is_none_or(|feed| feed.live) {
                     self.tap_mut(id).given_up_us = before_us;
@@ -231,19 +238,20 @@ impl ClusterState {
             let tap = self.changed_tap_mut(id);
             (tap.until_us, tap.broken, tap.missing_from_us) = (None, false, None);
         }
-        let has_finished = |tap: &Tap| tap.feed.is_some() && !tap.broken && !tap.retired;
         // Taps that `replay` has begun a run without stay out of it.
-        let is_first = self.taps.iter().all(|tap| tap.is_over(lowest_us));
-        let begins_a_run = is_first && has_finished(&self.taps[usize::from(id)]);
+        let was_over = self.taps.iter().all(|tap| tap.is_over(lowest_us) || tap.is_expected());
         self.admit(id, feed, live);
         let Tap { from_us, until_us, .. } = self.taps[usize::from(id)];
-        for other in 0..self.taps.len() as TapId {
-            if begins_a_run
-                && until_us.is_none()
-                && other != id
-                && has_finished(&self.taps[usize::from(other)])
-            {
-                self.changed_tap_mut(other).reopen(from_us, version);
+        let from_us = from_us.max(self.highest_position_us());
+        for other in (0..self.taps.len() as TapId).filter(|_| was_over && until_us.is_none()) {
+            let tap = &self.taps[usize::from(other)];
+            // One that broke off stays missing, and may be resumed.
+            let (has_finished, was_skipped) =
+                (tap.feed.is_some() && !tap.broken, tap.feed.is_none() && tap.broken);
+            if other != id && (has_finished || was_skipped) && !tap.retired {
+                let tap = self.changed_tap_mut(other);
+                tap.reopen(from_us, version);
+                tap.missing_from_us = Some(from_us);
             }
         }
     }

@@ -109,4 +109,6 @@ pub enum TapChange {
     /// run, the other taps that had finished are waited for again too. `is_vacant` says that the tap's present feed
     /// has no agent any more, so that the rest of a recording that has announced its end will not come.
     Join { feed: u64, live: bool, is_vacant: bool },
+    /// A run goes on without a tap that it [expects](super::Tap::is_expected), which is missing until it is fed.
+    Skip,
 }

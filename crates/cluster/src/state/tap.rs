@@ -24,7 +24,7 @@ pub struct Tap {
     /// Whether its input broke off, so that it counts as missing after `until_us`.
     pub broken: bool,
     /// Its capture was stopped while its link was busy. From this time on it counts as missing, for as long
-    /// as a recorded tap goes on that ran beside it.
+    /// as a recorded tap goes on that ran beside it. Also see [`is_expected`](Tap::is_expected).
     pub missing_from_us: Option<u64>,
     pub retired: bool,
     /// The feed that is registered now.
@@ -59,6 +59,11 @@ impl Tap {
         if self.fenced.len() > FENCED_FEEDS_KEPT {
             self.fenced.remove(0);
         }
+    }
+
+    /// Whether it is waited for only because another tap has begun a new run.
+    pub fn is_expected(&self) -> bool {
+        self.feed.is_none() && self.until_us.is_none() && self.missing_from_us.is_some()
     }
 
     /// Whether it has a live feed that has not ended.

@@ -207,6 +207,30 @@ fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
 }
 
 #[test]
+fn a_run_expects_the_others_after_a_truncated_or_refused_file_and_misses_those_that_it_skips() {
+    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    cluster.taps = vec![cluster.taps[0].clone(); 2].into();
+    let finish = |cluster: &mut ClusterState, id: TapId, broken| {
+        let end = crosstap_protocol::messages::FeedEnd { until_us: SECOND, broken, missing_from_us: None };
+        let feed = cluster.taps[usize::from(id)].feed.unwrap().id;
+        cluster.change_tap_now(id, TapChange::Finish { feed, end });
+    };
+    let expected_after = |cluster: &mut ClusterState, id, feed| {
+        cluster.change_tap_now(id, TapChange::Join { feed, live: false, is_vacant: false });
+        Vec::from_iter(cluster.taps.iter().map(Tap::is_expected))
+    };
+    finish(&mut cluster, 0, true);
+    finish(&mut cluster, 1, false);
+    assert_eq!(expected_after(&mut cluster, 0, 10), [false, true]);
+    finish(&mut cluster, 0, false);
+    assert_eq!(expected_after(&mut cluster, 1, 11), [true, false]);
+    (0..2).for_each(|id| _ = cluster.change_tap_now(id, TapChange::Skip));
+    assert_eq!(Vec::from_iter(cluster.taps.iter().map(|tap| tap.broken)), [true, false]);
+    finish(&mut cluster, 1, false);
+    assert_eq!(expected_after(&mut cluster, 1, 12), [true, false]);
+}
+
+#[test]
 fn a_recording_waits_for_the_rest_of_its_predecessor_only_while_that_has_an_agent() {
     let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
     cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
