@@ -11,7 +11,8 @@ use crosstap_timing::{MILLISECOND, SECOND};
 /// Traffic is steady once it has gone on for `STEADY_US` with no pause longer than `PAUSE_US`.
 const PAUSE_US: u64 = 300 * MILLISECOND;
 const STEADY_US: u64 = 3 * SECOND;
-/// After darkness this much will do, since a mirror may fail again at once.
+/// After darkness or a flap this much will do, since a mirror may fail again at once. A flap is an unusual silence that is
+/// too short to be darkness. If steady TCP goes on after either, it keeps that name for `STEADY_US` in any case.
 const STEADY_AGAIN_US: u64 = SECOND;
 /// Steady traffic is busy if so many connections had a packet in so much time before its last frame.
 const BUSY: [(usize, u64); 2] = [(5, PAUSE_US), (8, SECOND)];
@@ -42,8 +43,17 @@ pub(crate) struct Darkness {
     /// Likewise, as lasting.
     lasting_from_us: u64,
     longest_pause_us: u64,
-    /// A silence that was darkness if TCP follows it at once.
-    suspect_us: Option<Range<u64>>,
+    /// Until when the traffic counts as steady because it was so before a dropout.
+    grace_until_us: u64,
+    suspect: Option<Suspect>,
+}
+
+/// A silence that was darkness or a flap if TCP follows it at once.
+struct Suspect {
+    span_us: Range<u64>,
+    /// Whether the traffic before it was steady without grace.
+    was_steady: bool,
+    lasting_from_us: u64,
 }
 
 impl Darkness {
@@ -55,14 +65,15 @@ impl Darkness {
             steady_from_us: u64::MAX,
             lasting_from_us: u64::MAX,
             longest_pause_us: 0,
-            suspect_us: None,
+            grace_until_us: 0,
+            suspect: None,
         }
     }
 
     /// The last frame's time, and the longest silence that is not worth judging, unless any is.
     #[inline(always)]
     pub fn routine(&self) -> Option<(u64, u64)> {
-        self.suspect_us.is_none().then_some((self.last_frame_us, self.longest_pause_us))
+        self.suspect.is_none().then_some((self.last_frame_us, self.longest_pause_us))
     }
 
     /// Takes frames up to this time, which all kept to the [`routine`](Self::routine).
@@ -75,7 +86,7 @@ impl Darkness {
     #[inline(always)]
     pub fn pass_frame(&mut self, time_us: u64) -> bool {
         let passes =
-            time_us <= self.last_frame_us.wrapping_add(self.longest_pause_us) && self.suspect_us.is_none();
+            time_us <= self.last_frame_us.wrapping_add(self.longest_pause_us) && self.suspect.is_none();
         if passes {
             self.last_frame_us = self.last_frame_us.max(time_us);
         }
@@ -97,8 +108,10 @@ impl Darkness {
     /// Says what is known once every frame before `now_us` is in: the time before which no darkness will
     /// turn out to have begun, and the darkness that goes on at that time.
     pub fn at(&self, now_us: u64, activity: &Activity) -> (u64, Option<Range<u64>>) {
-        if let Some(suspect_us) = self.suspect_us.as_ref().filter(|us| now_us <= us.end + PAUSE_US) {
-            return (suspect_us.start.min(now_us), None);
+        if let Some(Suspect { span_us, .. }) = &self.suspect
+            && now_us <= span_us.end + PAUSE_US
+        {
+            return (span_us.start.min(now_us), None);
         }
         match now_us.saturating_sub(self.last_frame_us) {
             _ if !self.is_busy(activity) => (now_us, None),
@@ -114,16 +127,33 @@ impl Darkness {
         if silence_us <= PAUSE_US {
             self.longest_pause_us = self.longest_pause_us.max(silence_us);
         } else {
-            let is_unusual = silence_us >= SHORTEST_DARK_US.max(UNUSUAL * self.longest_pause_us);
-            self.suspect_us = (is_unusual && self.is_busy(activity)).then_some(self.last_frame_us..time_us);
+            let is_unusual = silence_us >= UNUSUAL * self.longest_pause_us;
+            self.suspect = (is_unusual && self.is_busy(activity)).then(|| Suspect {
+                span_us: self.last_frame_us..time_us,
+                was_steady: self.has_gone_on(self.steady_from_us),
+                lasting_from_us: self.lasting_from_us,
+            });
             (self.steady_from_us, self.longest_pause_us) = (time_us.saturating_add(STEADY_US), 0);
             self.lasting_from_us = time_us.saturating_add(LASTING_US);
         }
-        self.suspect_us.take_if(|us| time_us > us.end.saturating_add(PAUSE_US));
-        let dark_us = self.suspect_us.take_if(|us| is_packet || us.end - us.start >= DARK_US)?;
+        self.suspect.take_if(|suspect| time_us > suspect.span_us.end.saturating_add(PAUSE_US));
+        let Suspect { span_us, was_steady, lasting_from_us } = self
+            .suspect
+            .take_if(|Suspect { span_us, .. }| is_packet || span_us.end - span_us.start >= DARK_US)?;
         self.steady_from_us = time_us.saturating_add(STEADY_AGAIN_US);
-        self.lasting_from_us = self.steady_from_us;
-        Some(dark_us)
+        if was_steady && is_packet {
+            self.grace_until_us = time_us.saturating_add(STEADY_US);
+        }
+        let is_dark = span_us.end - span_us.start >= SHORTEST_DARK_US;
+        self.lasting_from_us =
+            if is_dark { lasting_from_us.min(self.steady_from_us) } else { lasting_from_us };
+        is_dark.then_some(span_us)
+    }
+
+    fn has_gone_on(&self, from_us: u64) -> bool {
+        let never_paused =
+            self.first_frame_us.is_some_and(|us| us.saturating_add(STEADY_US) == self.steady_from_us);
+        from_us <= self.last_frame_us || (self.was_busy && never_paused)
     }
 
     /// Whether steady traffic of many connections was in mid-flight at the last frame, or new ones kept coming.
@@ -133,14 +163,11 @@ impl Darkness {
                 .connections()
                 .filter(move |(last_us, _)| last_us.saturating_add(span_us) >= self.last_frame_us)
         };
-        let never_paused =
-            self.first_frame_us.is_some_and(|us| us.saturating_add(STEADY_US) == self.steady_from_us);
-        let has_gone_on = |from_us| from_us <= self.last_frame_us || (self.was_busy && never_paused);
         let arrivals = || activity.starts_us().filter(|us| us.saturating_add(SECOND) >= self.last_frame_us);
-        has_gone_on(self.steady_from_us)
+        (self.has_gone_on(self.steady_from_us) || self.last_frame_us < self.grace_until_us)
             && BUSY.into_iter().any(|(connections, span_us)| within(span_us).count() >= connections)
             && (within(PAUSE_US).any(|(_, is_closed)| !is_closed)
-                || (has_gone_on(self.lasting_from_us) && arrivals().count() >= ARRIVALS))
+                || (self.has_gone_on(self.lasting_from_us) && arrivals().count() >= ARRIVALS))
     }
 }
 
@@ -280,11 +307,42 @@ mod tests {
     #[test]
     fn a_tap_with_few_connections_or_with_pauses_is_quiet() {
         let mut bursty = Tap::after_traffic_of(8);
-        bursty.traffic(5500..8000, 8);
+        bursty.traffic(5100..5200, 8);
+        bursty.traffic(5700..8000, 8);
         for mut tap in [Tap::after_traffic_of(4), bursty] {
             assert_eq!(tap.at(9000), (9000, None));
             tap.traffic(30_000..31_000, 8);
             assert_eq!(tap.dark_ms, []);
+        }
+    }
+
+    #[test]
+    fn a_mirror_that_flaps_and_then_fails_is_dark() {
+        for (down_ms, up_ms, flaps) in [(500, 2000, 1), (500, 100, 4), (900, 1100, 20), (1500, 200, 1)] {
+            let (mut tap, mut end_ms) = (Tap::after_traffic_of(8), 5000);
+            for _ in 0..flaps {
+                tap.frame(end_ms + down_ms, None);
+                tap.traffic(end_ms + down_ms..end_ms + down_ms + up_ms + 1, 8);
+                end_ms += down_ms + up_ms;
+            }
+            assert_eq!(tap.at(90_000), (90_000, Some(end_ms)), "down for {down_ms}, up for {up_ms}");
+            assert_eq!(tap.dark_ms.is_empty(), down_ms < 1000);
+        }
+        let mut tap = Tap::after_traffic_of(8);
+        short_connections(&mut tap, 5010..25_000);
+        short_connections(&mut tap, 25_500..26_000);
+        assert_eq!(tap.at(30_000), (30_000, Some(25_991)));
+    }
+
+    #[test]
+    fn a_busy_tap_that_goes_over_to_bursts_or_is_drained_is_quiet() {
+        let mut polled = Tap::after_traffic_of(8);
+        (5500..10_000).step_by(500).for_each(|ms| polled.traffic(ms..ms + 80, 8));
+        let mut drained = Tap::after_traffic_of(8);
+        short_connections(&mut drained, 5010..25_000);
+        drained.frame(25_400, None);
+        for tap in [polled, drained] {
+            assert_eq!((tap.at(30_000), tap.dark_ms.len()), ((30_000, None), 0));
         }
     }
 
@@ -334,7 +392,8 @@ mod tests {
             tap.traffic(0..200, 20);
             let dark_us = tap.darkness.at(START_US + 4 * SECOND, &tap.activity).1;
             assert_eq!(dark_us.map(|us| ms(us.start)), was_busy.then_some(190));
-            tap.traffic(700..900, 20);
+            tap.traffic(300..400, 20);
+            tap.traffic(900..1100, 20);
             assert!(!tap.darkness.is_busy(&tap.activity));
         }
     }
