@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 
 use super::Slicing;
 use super::holdback::Holdback;
+use super::pipe_clock::PipeClock;
 use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress, SOURCE_DELAY_US};
 use super::recording::Capture;
 use crate::shared::{Delivery, Shared};
@@ -34,6 +35,7 @@ struct LiveFeed {
     /// Whether those frames showed the mirror to work. Only then may the nodes take the tap for dark, since the
     /// next agent will wait for such a frame.
     had_traffic: bool,
+    pipe_clock: PipeClock,
     began: Instant,
 }
 
@@ -53,6 +55,7 @@ impl LiveFeed {
             said_cluster_is_ahead: false,
             is_overdue: false,
             had_traffic: false,
+            pipe_clock: PipeClock::default(),
             began: Instant::now(),
         };
         feed.report_skew(None);
@@ -177,10 +180,25 @@ impl LiveFeed {
         }
     }
 
+    fn check_pipe_clock(&mut self, now_us: u64, max_skew_us: u64) {
+        let (was_behind, tap) = (self.pipe_clock.is_behind(), &self.shared.name);
+        self.pipe_clock.handle_round(now_us, max_skew_us);
+        match (was_behind, self.pipe_clock.is_behind()) {
+            (false, true) => tracing::error!(
+                tap,
+                "all of its pipe's frames are older than max-skew allows, which is a gap; \
+                 is the clock that stamps them behind, or the pipe too slow?"
+            ),
+            (true, false) => tracing::info!(tap, "its pipe's frames are fresh again"),
+            _ => {}
+        }
+    }
+
     fn follow_pipe(&mut self, pace: &mut PipePace, slicing: &Slicing) {
         let now_us = wall_us();
         pace.max_lag_us = self.shared.state.lock().max_lag_us.unwrap_or(slicing.max_lag_us);
-        if pace.was_held_up(now_us, slicing.max_skew_us) {
+        self.check_pipe_clock(now_us, slicing.max_skew_us);
+        if pace.was_held_up(now_us, slicing.max_skew_us) || self.pipe_clock.is_behind() {
             self.handle_loss(now_us);
         }
         let progress = pace.handle_round(now_us, self.guard.is_busy());
@@ -314,6 +332,7 @@ pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> 
             feed.push(&frame, repair.restamped);
             if !feed.guard.is_ahead(frame.time_us) {
                 pace.handle_frame(frame.time_us);
+                feed.pipe_clock.handle_frame(frame.time_us);
             }
             true
         })

@@ -3,6 +3,7 @@
 mod holdback;
 mod limit;
 mod live;
+mod pipe_clock;
 mod pipe_pace;
 mod playback;
 mod recording;

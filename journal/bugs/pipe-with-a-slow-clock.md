@@ -1,0 +1,21 @@
+# A live pipe whose clock was a little behind gave whole wrong records
+
+**Found by** an independent tester of the clients and connectors.
+
+**How it showed.** A remote probe's clock was 1.5 s behind. 614 of 1,602 records were whole and wrong, with 1,259 retransmissions for 777.
+
+**Cause.** Frames up to 2 s and `max-skew` old passed as buffered. The tracker took their copies at other taps for retransmissions.
+
+**Fix.** A tool that buffers hands over all that it holds, so no frame is older than the delivery before it. `PipeClock` counts deliveries that break this by over `max-skew`.
+Three of them over 5 s are a gap, if no frame among them was fresher than `max-skew` and 0.2 s. The next fresh frame ends it. The agent logs both.
+
+**Not chosen.** The frames' age alone would condemn a true clock: a ping a second, flushed once a second, can be 0.7 s old every time.
+
+**Cost.** A pipe that delays every frame by over 0.45 s looks the same, and is a gap too. Raise `max-skew` for it.
+So can be a light link whose tool does not flush, and always keeps half a second of frames back.
+With an `idle-timeout` under about 8 s, records can close before the gap begins.
+
+**Still open.** If frames are further apart than the clock's error less `max-skew`, the pipe is byte for byte that of such a ping.
+
+**Tests.** `pipe_clock::tests` in `crates/agent`. They test new logic, so the tester's script is what failed on the old code. `a_slow_clock_behind_a_sparse_pipe_…` is expected to fail.
+With the fix, all of its records are partial at 0.6 and 1.5 s behind, and all are whole and right with a true clock.
