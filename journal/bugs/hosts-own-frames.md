@@ -24,8 +24,12 @@ In a file or a pipe, a busy link that is drained and then carries only those kin
 plain ICMP and UDP. The outer headers of one frame in each run are read twice, and of every frame that is not plain. That was not timed.
 
 ## What cannot be known
-VXLAN or GRE may bring a mirror or be the mirrored link's traffic, so routers' protocols beside them count. So does the host's own TCP.
+VXLAN or GRE may bring a mirror or be the mirrored link's traffic, so routers' protocols beside them count.
 Link types without addresses go by the protocol alone. pcapng's flag for the direction is not read.
+
+## Still open
+The host's own TCP beside the tunnel ends the gap, or keeps it from beginning. Ignoring plain TCP once ERSPAN has been seen would make an ordinary link dark for good when an ERSPAN
+session that crosses it ends. Capture only the tunnel. `gaps::a_hosts_own_tcp_beside_the_tunnel_…` in `crates/analyze` is expected to fail.
 
 ## Tests
 `gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…`, `gaps::what_a_host_says_beside_the_tunnel_…` (which failed on the old code) and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.

@@ -482,6 +482,31 @@ fn what_a_host_says_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mi
     assert!(!is_dark(&vxlan, bfd), "a link that carried VXLAN is only drained");
 }
 
+/// An open bug: see journal/bugs/hosts-own-frames.md.
+#[test]
+#[should_panic(expected = "the host's own TCP passes for the mirror")]
+fn a_hosts_own_tcp_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mirrors_gap() {
+    let frames = downloads(1000, 10_000, 20);
+    let in_erspan = |inner: &Frame| {
+        let mut data = inner.data.clone();
+        data.resize(inner.wire_len as usize, 0);
+        let data = over_ip(1, 47, &[&[0, 0, 0x88, 0xbe][..], &data].concat());
+        Frame { time_us: inner.time_us, is_clients: true, wire_len: data.len() as u32, data }
+    };
+    let mirrored = |seconds| Vec::from_iter(during(&frames, seconds).iter().map(in_erspan));
+    let is_dark = |own: Vec<Frame>| {
+        let file = pcap(&[mirrored(0..4), own, mirrored(9..11)].concat());
+        Folder::of(&[("file", file)]).run("file").records.iter().any(|record| !record.missing_taps.is_empty())
+    };
+    let ssh = |half_seconds: i64| {
+        let data = over_ip(2, 6, &[0, 22, 200, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0]);
+        let time_us = START_US + half_seconds * SECOND / 2;
+        Frame { time_us, is_clients: true, wire_len: data.len() as u32, data }
+    };
+    assert!(is_dark(Vec::new()));
+    assert!(is_dark((9..18).map(ssh).collect()), "the host's own TCP passes for the mirror");
+}
+
 #[test]
 fn a_file_that_is_cut_before_its_first_frame_ends_is_a_gap_in_its_place() {
     let (a, b) = split(&downloads(30, 10 * SECOND, 1));
