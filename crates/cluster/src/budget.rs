@@ -183,21 +183,36 @@ mod tests {
         assert!(usable_bytes(181 * MIB, 1024, 140, 1).is_ok());
     }
 
+    /// Its first shard has so many deltas, each of this length.
+    fn cluster_with_chain(deltas: usize, len: u64) -> ClusterState {
+        let id = ObjectId {
+            commit: CommitId { node: NodeId(0), epoch: 0, sequence: 0 },
+            content: Content::Delta(ShardId(0)),
+        };
+        let object = ObjectRef { id, len, checksum: 0, holders: Default::default() };
+        let mut cluster = ClusterState::sample(&[0, 0]);
+        std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =
+            vec![Delta { object, position_us: 0, open_connections: 0 }; deltas];
+        cluster
+    }
+
     #[test]
     fn tables_make_room_for_a_large_shard_and_for_long_chains() {
         let tuning = Tuning::with_usable_bytes(512 * MIB);
-        let table_mib = |deltas: usize, len: u64| {
-            let id = ObjectId {
-                commit: CommitId { node: NodeId(0), epoch: 0, sequence: 0 },
-                content: Content::Delta(ShardId(0)),
-            };
-            let object = ObjectRef { id, len, checksum: 0, holders: Default::default() };
-            let mut cluster = ClusterState::sample(&[0, 0]);
-            std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =
-                vec![Delta { object, position_us: 0, open_connections: 0 }; deltas];
-            tuning.table_bytes(&cluster, 1, 0) / MIB
-        };
+        let table_mib = |deltas, len| tuning.table_bytes(&cluster_with_chain(deltas, len), 1, 0) / MIB;
         assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [326, 295, 306]);
+    }
+
+    /// An open bug: see journal/bugs/small-node-among-large.md.
+    #[test]
+    #[should_panic(expected = "a large node's shard does not fit")]
+    fn a_small_node_has_room_for_a_shard_of_a_large_one() {
+        let [small, large] =
+            [96, 768].map(|mib| Tuning::with_usable_bytes(usable_bytes(mib * MIB, 12, 4, 2).unwrap()));
+        // It is one of four, and its deltas take half as much as its table may.
+        let shard_bytes = large.table_bytes(&cluster_with_chain(0, 0), 4, 0) / 4 / 2;
+        let table_bytes = small.table_bytes(&cluster_with_chain(1, shard_bytes), 6, 0);
+        assert!(table_bytes + shard_bytes <= small.usable_bytes, "a large node's shard does not fit");
     }
 
     #[test]
