@@ -10,6 +10,7 @@ mod admin;
 mod client;
 mod direct;
 mod link;
+mod names;
 mod outdated;
 mod pool;
 mod service;

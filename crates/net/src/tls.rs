@@ -21,6 +21,7 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::names::Names;
 use crate::{Link, Service, direct, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
@@ -42,6 +43,7 @@ const REFUSED: u8 = 0;
 pub struct Tls {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    names: Arc<Names>,
 }
 
 impl Tls {
@@ -84,13 +86,18 @@ impl Tls {
         server.alpn_protocols =
             Service::ALL.map(Service::protocol).into_iter().chain(outdated).map(Vec::from).collect();
         server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self { client: Arc::new(client), server: Arc::new(server), names: Arc::default() })
+    }
+
+    /// Looks up the host name in `address` now, so that the first link to it need not wait for a resolver.
+    pub fn prepare(&self, address: &str) {
+        self.names.prepare(address);
     }
 
     /// Opens a link to the node called `node_name`, which listens at `address`.
     pub async fn connect(&self, address: &str, node_name: &str, service: Service) -> io::Result<Link> {
         let handshake = async {
-            let socket = tune(dial(address).await?)?;
+            let socket = tune(dial(&self.names, address).await?)?;
             let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
             let connector = TlsConnector::from(self.client.clone());
             let mut stream =
@@ -138,8 +145,8 @@ impl Tls {
 
 /// Opens a TCP connection. The kernel repeats an unanswered SYN only after a second or more, so further
 /// attempts start meanwhile, and a path that heals is used at once.
-async fn dial(address: &str) -> io::Result<TcpStream> {
-    let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
+async fn dial(names: &Names, address: &str) -> io::Result<TcpStream> {
+    let addresses = names.addresses(address).await?;
     let mut attempts = FuturesUnordered::new();
     loop {
         attempts.push(timeout(ATTEMPT_TIMEOUT, connect_to_any(&addresses)));

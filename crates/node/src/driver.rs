@@ -68,10 +68,15 @@ impl Driver {
                 }
                 Ok(()) = states.changed() => {
                     let cluster = states.borrow_and_update().0.current();
+                    cluster.nodes().for_each(|(_, member)| self.services.tls.prepare(&member.spec.address));
                     if cluster.version > self.node.cluster().version {
                         if cluster.members.len() != self.node.cluster().members.len() {
                             leaders.mark_changed();
                             voters.mark_changed();
+                        }
+                        let (was, is) = (self.node.cluster().member(self.me), cluster.member(self.me));
+                        if was.epoch != is.epoch && !is.up {
+                            self.sink.doubt();
                         }
                         log_changes(self.node.cluster(), &cluster, self.me);
                         self.handle(Input::ClusterState(cluster));

@@ -79,6 +79,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let entry = config.node(name).with_context(|| format!("the configuration has no node named {name}"))?;
     let credentials = config.credentials(&Identity::Node(name.clone()))?;
     let tls = Tls::new(&credentials)?;
+    config.nodes.iter().for_each(|node| tls.prepare(&node.address));
     let in_data_dir = || format!("cannot use the data directory {}", data_dir.display());
     let _lock = data_dir::lock(data_dir).with_context(in_data_dir)?;
     let tuning = setup::tuning(&options)?;

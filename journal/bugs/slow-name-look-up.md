@@ -1,0 +1,13 @@
+# A slow name look-up stopped all new links
+
+**Found by** an independent tester of the core.
+
+**How it showed.** The nodes' addresses were host names, and the first of two resolvers was down, so each look-up took 5 s. A restarted cluster had no leader until the resolver was back. A mere leader's death had both learners fenced.
+
+**Cause.** The look-up was part of each attempt to connect, which lasts 1.5 or 3 s. So every answer was thrown away.
+
+**Fix.** A look-up runs apart from the attempts, one for each name at a time, and its answer is kept (`crates/net/src/names.rs`). Each attempt still asks afresh, but after 100 ms, or if that fails, it takes the last addresses. A node looks up all nodes' names as soon as it knows them, since a new leader calls nodes that it may never have called.
+
+**Cost.** While the resolver is slow, a new link takes up to 100 ms longer, and a changed address is used only once a look-up has ended. A name that is deleted keeps its last address until the process ends. A process that starts still waits for one look-up.
+
+**Tests.** Those in `names.rs` have a stand-in for the resolver. They test new code, so they could not be run on the old.
