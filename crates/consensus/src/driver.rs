@@ -135,6 +135,7 @@ impl<M: Machine> Driver<M> {
 
         let catch_up = async {
             reach_floor(local, raft, boot).await;
+            local.set_standing(Readiness::CatchingUp);
             if stands_back {
                 let (wait, is_led) = (raft.wait(Some(SUCCESSION)), |leader: &Name| *leader != local.name);
                 wait.metrics(|now| now.current_leader.as_ref().is_some_and(is_led), "succession").await.ok();
@@ -188,7 +189,7 @@ async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boo
     let lower = async {
         for round in 1u64.. {
             sleep(POLL_AGAIN_AFTER).await;
-            if round == POLLS_BEFORE_WARNING {
+            if round == POLLS_BEFORE_WARNING && *local.readiness.borrow() == Readiness::CatchingUp {
                 tracing::warn!(
                     "no leader has sent this node what it lacks: is it a member, and can the voters reach it?"
                 );

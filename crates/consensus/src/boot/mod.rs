@@ -252,6 +252,17 @@ impl<'a, M: Machine> Boot<'a, M> {
     /// A new floor. It is lower than the first if that rested on entries which their only holder has lost.
     pub async fn poll_again(&mut self) -> Option<Floor> {
         let poll = self.poll().await;
+        if let Some(name) = poll.fresher_member().filter(|_| !self.force_vote) {
+            let reason = format!(
+                "this node is the only voter, and {name} has a fresher Raft log; stop this node, copy \
+                 raft/raft.log to it from {name}, and start it again"
+            );
+            let standing = Readiness::Waiting(reason.clone());
+            if *self.local.readiness.borrow() != standing {
+                tracing::warn!("waiting to join the cluster: {reason}");
+                self.local.set_standing(standing);
+            }
+        }
         self.judge(&poll).ok()
     }
 

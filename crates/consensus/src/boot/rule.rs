@@ -176,6 +176,13 @@ impl Poll {
             .is_ok_and(|(membership, _)| is_quorum(membership, |name| self.is_running_peer(name)))
     }
 
+    /// If this node is the only voter, the node with the most committed entries beyond its log. No leader can send it those.
+    pub fn fresher_member(&self) -> Option<&Name> {
+        let is_alone = self.membership().ok()?.0.voter_ids().all(|name| name == self.me);
+        let (name, freshest) = self.reports.iter().max_by_key(|(_, report)| &report.committed)?;
+        (is_alone && freshest.committed > self.reports.get(&self.me)?.last_log).then_some(name)
+    }
+
     /// Where the group has this node.
     pub fn listed_address(&self) -> Option<&Address> {
         self.membership().ok()?.0.get_node(&self.me)

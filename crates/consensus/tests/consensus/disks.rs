@@ -122,6 +122,26 @@ fn a_lone_voter_with_a_damaged_log_does_not_carry_on_with_less() {
 }
 
 #[test]
+fn a_lone_voter_that_was_given_a_stale_log_names_the_node_with_a_fresher_one() {
+    let mut cluster = Cluster::running(1, 2);
+    let stale = fs::read(cluster.log_file(2)).unwrap();
+    cluster.kill([2]);
+    (0..3).for_each(|_| cluster.add(0));
+    cluster.converge(0..2);
+    cluster.kill([0]);
+    fs::write(cluster.log_file(0), stale).unwrap();
+    cluster.start([0]);
+    let names_it =
+        || cluster.readiness(0).obstacle().is_some_and(|why| why.contains("n1 has a fresher Raft log"));
+    wait_until("it names the node", names_it);
+    cluster.kill([0]);
+    fs::copy(cluster.log_file(1), cluster.log_file(0)).unwrap();
+    cluster.start([0, 2]);
+    cluster.add(0);
+    cluster.converge(0..3);
+}
+
+#[test]
 fn the_log_is_purged_while_a_learner_is_dead_and_another_hangs() {
     let mut cluster = Cluster::running(3, 2);
     cluster.kill([3]);
