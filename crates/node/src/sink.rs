@@ -12,6 +12,7 @@ use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout;
 use crosstap_sink::Sink;
 use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::Notify;
 use tokio::time::timeout;
 
 use crate::agreement::{Answer, Verdict, judge};
@@ -44,6 +45,7 @@ struct Shared {
     mark: u64,
     mark_reads: MarkReads,
     health: Mutex<Health>,
+    doubted: Notify,
 }
 
 #[derive(Default)]
@@ -60,8 +62,8 @@ impl NodeSink {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let sink = Sink::open_marked(address, Some(marker.name.clone()))?;
         let (node, mark) = (node.to_owned(), rand::random());
-        let (mark_reads, health) = Default::default();
-        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, mark_reads, health })))
+        let (mark_reads, health, doubted) = Default::default();
+        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, mark_reads, health, doubted })))
     }
 
     /// Its requests fail while the sink is away.
@@ -76,6 +78,12 @@ impl NodeSink {
 
     pub fn is_shared(&self) -> bool {
         self.0.health.lock().unwrap().is_shared
+    }
+
+    /// Stops publishing until the others have confirmed the sink again. They may have moved to another while this node was away.
+    pub fn doubt(&self) {
+        self.0.health.lock().unwrap().is_shared = false;
+        self.0.doubted.notify_one();
     }
 
     /// `None` unless the sink has the file durably. For one that `may_be_there`, it says how long the sink had it before.
@@ -185,7 +193,8 @@ impl NodeSink {
         Some(Answer { sees_mark, is_sure: self.is_shared() })
     }
 
-    /// Makes up for a check that [`join`](Self::join) could not make, and returns only if that fails.
+    /// Makes up for a check that [`join`](Self::join) could not make or that is in [`doubt`](Self::doubt), and returns
+    /// only if that fails.
     ///
     /// Then notices a directory that goes away, and any sink that comes back, also while there is nothing to publish.
     pub async fn watch(
@@ -194,16 +203,32 @@ impl NodeSink {
         mut peers: Peers,
         renewal_interval: Duration,
     ) -> anyhow::Error {
+        loop {
+            tokio::select! {
+                biased;
+                // A check that ended just then may have had its answers before.
+                () = self.0.doubted.notified() => self.0.health.lock().unwrap().is_shared = false,
+                error = self.confirm_and_probe(&cluster, &mut peers, renewal_interval) => return error,
+            }
+        }
+    }
+
+    async fn confirm_and_probe(
+        &self,
+        cluster: &impl Fn() -> Arc<ClusterState>,
+        peers: &mut Peers,
+        renewal_interval: Duration,
+    ) -> anyhow::Error {
         let (sink, began) = (self.files(), Instant::now());
-        let mut limit = ANSWER_TIMEOUT;
+        let (mut limit, mut pause) = (ANSWER_TIMEOUT, Duration::ZERO);
         while !self.is_shared() {
-            tokio::time::sleep(CHECK_INTERVAL).await;
+            tokio::time::sleep(std::mem::replace(&mut pause, CHECK_INTERVAL)).await;
             if let Err(error) = self.write_mark().await {
                 self.note(Err(error));
                 continue;
             }
             let asked = Instant::now();
-            let outcome = self.check(&cluster(), &mut peers, limit).await;
+            let outcome = self.check(&cluster(), peers, limit).await;
             limit = (2 * asked.elapsed()).clamp(ANSWER_TIMEOUT, LONGEST_ANSWER);
             match outcome {
                 Ok(false) if began.elapsed() > HUNG_AFTER => {

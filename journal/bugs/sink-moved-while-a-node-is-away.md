@@ -1,0 +1,17 @@
+# A node that was away while the sink was moved published to the old one
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** One of five nodes was cut off or paused while the others were restarted with another sink. On its return it got shards again, and 15% of all records went to the old sink. Nothing said so.
+
+**Cause.** A node asked the others whether they see its mark only once in each process.
+
+**Fix.** A node that learns that it was fenced stops publishing, and asks again. If the others have another sink, it exits, as at a start.
+
+**Not chosen.** Asking at intervals, or whenever another node starts: a right node would exit if the wrong one were the only one to answer.
+
+**Not covered.** A node that returns before the restarted ones have fenced it, within about `failure-timeout` of their start, is not asked again. It answers their question as one that publishes, so they exit if it does so in time. And until it learns of the fencing, it can put a file that it holds in the old sink; that is lost only if the other holder has not published it. So the manual says to end every old process.
+
+**Cost.** After a fencing, a node publishes nothing and shows `node_sink_up` 0 for one write and one read of its mark, or for as long as no other node can read the sink.
+
+**Test.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails with the call of `doubt` taken out.
