@@ -15,7 +15,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Handshake, PartialReason, Record};
 
 use crate::harness::*;
-use crate::live::PCAP_HEADER;
+use crate::live::{PCAP_HEADER, pcap_syn};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PCAP_HEADER_BYTES: usize = 24;
@@ -209,6 +209,39 @@ fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
     fail_with(&mut rig.command("replay --live a.pcap"), "belongs to a live agent");
     let status = rig.cluster.wait_for("answer", LIMIT, |_| true).unwrap();
     assert_eq!(status.taps.iter().map(|tap| tap.feed).collect::<Vec<_>>(), before);
+}
+
+#[test]
+fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let refused = rig.cluster.wait_for("refuse a packet", LIMIT, |status| {
+        pipe.write_all(&pcap_syn(crosstap_agent::wall_us() + 86_400_000_000, 1)).unwrap();
+        status.taps[0].books.as_ref().is_some_and(|books| books.refused > 0)
+    });
+    refused.unwrap();
+    tap.terminate();
+    let counters = tap.succeeds();
+    assert!(printed_counter(&counters, "refused") > 0 && printed_counter(&counters, "counted") == 0);
+}
+
+#[test]
+fn a_tap_is_retired_only_once_the_cluster_has_got_as_far_as_the_order() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    let _taps = ["a", "b"].map(|name| {
+        let command = format!("tap --name {name} --read - --live");
+        let mut tap = Job::start(rig.command(&command).stdin(Stdio::piped()));
+        let mut pipe = tap.process.take_stdin().unwrap();
+        pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+        (tap, pipe)
+    });
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
+    let ordered_us = crosstap_agent::wall_us();
+    succeed(&mut rig.command("admin retire-tap b"));
+    let status = rig.cluster.wait_for("answer", LIMIT, |_| true).unwrap();
+    assert!(status.committed_us >= ordered_us);
 }
 
 #[test]

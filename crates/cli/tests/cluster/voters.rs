@@ -64,6 +64,14 @@ fn the_last_voter_starts_alone_as_soon_as_the_leader_is_retired() {
 }
 
 #[test]
+fn two_of_three_nodes_are_not_drained_at_once() {
+    let mut rig = start(3);
+    wait(&mut rig, "have all its voters", |status| status.may_restart);
+    succeed(&mut rig.command("admin drain-node n3"));
+    fail_with(&mut rig.command("admin drain-node n2"), "node n3 is draining too");
+}
+
+#[test]
 fn a_voter_keeps_its_vote_while_another_is_down() {
     let mut rig = start(3);
     wait(&mut rig, "have all its voters", |status| status.may_restart);

@@ -24,6 +24,8 @@ mod sessions;
 mod shards;
 mod status;
 mod taps;
+#[cfg(test)]
+mod tests;
 mod waits;
 
 use std::sync::Arc;

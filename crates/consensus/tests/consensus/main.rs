@@ -5,6 +5,7 @@ mod failover;
 mod founding;
 mod harness;
 mod membership;
+mod narrow;
 mod random;
 mod twins;
 

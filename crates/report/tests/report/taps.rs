@@ -277,6 +277,22 @@ async fn a_tap_that_changes_site_within_a_commit_keeps_its_connections() {
 }
 
 #[tokio::test]
+async fn a_site_that_all_its_taps_leave_within_a_commit_can_be_asked_for() {
+    let moved = Fixture::empty();
+    let mut taps = RecordMaker::new(3, TAPS).tap_names_and_sites();
+    let former = taps[0].1.clone();
+    taps.iter_mut().for_each(|(_, site)| *site = "annex".into());
+    let mut exporter = Exporter::new(moved.labels.clone());
+    let (before, after) = moved.records.split_at(4000);
+    before.iter().for_each(|record| exporter.push_whole(record));
+    exporter.set_labels(Labels::new(taps, moved.labels.groups().clone()).into());
+    after.iter().for_each(|record| exporter.push_whole(record));
+    moved.publish(&seal("n1", vec![exporter.cut()])).await;
+    let rows = moved.report(Kind::Handshakes, &options(&format!("--by site --site {former}"))).await;
+    assert_eq!(rows[0]["site"], *former);
+}
+
+#[tokio::test]
 async fn a_site_is_not_given_what_its_tap_saw_at_another() {
     let fixture = Fixture::empty();
     for (minute, site) in [(0, "oslo"), (1, "oslo"), (2, "bergen"), (3, "bergen")] {

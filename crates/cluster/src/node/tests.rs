@@ -1,0 +1,147 @@
+//! What a whole node makes of its parts' findings.
+
+use crosstap_conntrack::Due;
+use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
+use crosstap_protocol::ids::{CommitId, Content, ObjectId};
+use crosstap_protocol::messages::{Heartbeat, Hello, ToNode};
+use crosstap_protocol::seals::Seal;
+use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, SECOND};
+
+use super::*;
+use crate::object::Object;
+use crate::state::{Deadline, ObjectRef, OutboxFile};
+use crate::worker::Job;
+
+/// The wall clock when the node starts.
+const START_US: u64 = 1_800_000_000 * SECOND;
+
+fn start(cluster: ClusterState) -> Node {
+    let tuning = Tuning {
+        max_lag_us: 60 * SECOND,
+        commit_interval_us: 2 * SECOND,
+        failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
+        workers: 1,
+        memory_bytes: 1 << 30,
+        usable_bytes: 1 << 30,
+        outbox_bytes: 1 << 30,
+    };
+    Node::new(NodeId(0), Arc::new(cluster), tuning, PrefixGroups::default(), 1, SteadyTime::ZERO)
+}
+
+fn outputs(node: &mut Node) -> impl Iterator<Item = Output> {
+    std::iter::from_fn(|| node.poll())
+}
+
+/// The node votes on its own clock and a tap's, which is right.
+fn vote(node: &mut Node, own_behind_us: u64) {
+    let now = node.now();
+    let sample = |host, behind_us| -> ClockSample {
+        let uptime_us = now.as_micros();
+        let read = Now { steady: now, uptime_us, wall_us: START_US + uptime_us - behind_us };
+        HostClock::new(ClockId { host, process: host }, read).sample(read)
+    };
+    node.clocks.handle_own(sample(99, own_behind_us), now);
+    node.clocks.handle_node(NodeId(0), Some(sample(99, own_behind_us)), now);
+    node.clocks.handle_tap(0, Some(sample(0, 0)), now);
+    node.clocks.vote(&node.cx.cluster, now);
+}
+
+/// The tap has sent all up to `watermark_us`, and sealed the last of it `age_us` ago.
+fn hear(node: &mut Node, watermark_us: u64, age_us: u64) {
+    let seals = vec![Seal { ends_us: watermark_us..=watermark_us, age_us }];
+    let beat = Heartbeat { watermark_us, seals, ..Heartbeat::default() };
+    node.lags.handle_heartbeat(&node.cx.cluster, node.cx.now, 0, beat);
+}
+
+fn pass_a_second(node: &mut Node) {
+    node.lags.review(&node.cx.cluster, node.cx.now, true);
+    node.cx.now += SECOND;
+}
+
+/// What it tells a worker that waits.
+fn due(node: &mut Node) -> Due {
+    (node.epoch, node.progress[0].is_waiting) = (Some(0), true);
+    node.review_waits();
+    let due = outputs(node).find_map(|output| match output {
+        Output::ToWorker { job: Job::Wait(report), .. } => Some(report.due),
+        _ => None,
+    });
+    due.unwrap()
+}
+
+#[test]
+fn a_welcome_says_how_new_its_list_of_nodes_is() {
+    let mut node = start(ClusterState { version: 77, ..ClusterState::sample(&[0]) });
+    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+    let opened = Input::TapOpened { link: 0, name: "t".into() };
+    for input in [opened, Input::FromTap { link: 0, message: ToNode::Hello(hello) }, Input::Tick] {
+        node.handle(SteadyTime::ZERO, input);
+    }
+    let version = outputs(&mut node).find_map(|output| match output {
+        Output::ToTap { message: ToTap::Welcome { version, .. }, .. } => Some(version),
+        _ => None,
+    });
+    assert_eq!(version, Some(77));
+}
+
+#[test]
+fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() {
+    let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
+    let object = Object::new(ObjectId { commit, content: Content::File(0) }, "records".into());
+    let holders = [NodeId(0)].into_iter().collect();
+    let file = OutboxFile {
+        object: ObjectRef { id: object.id, len: 7, checksum: object.checksum, holders },
+        path: "file".into(),
+        deadlines: vec![Deadline { start_us: START_US, idle_us: SECOND, records: 1 }],
+    };
+    let mut cluster = ClusterState::sample(&[START_US]);
+    Arc::make_mut(&mut cluster.members[0]).outbox.insert(object.id, file.into());
+    Arc::make_mut(&mut cluster.members[0]).up = true;
+    let mut node = start(cluster);
+    node.outbox.sync(&node.cx);
+    node.poll_outbox();
+    node.outbox.handle_fetched(&mut node.cx, object);
+    let request = outputs(&mut node).find_map(|output| match output {
+        Output::Publish { request, .. } => Some(request),
+        _ => None,
+    });
+    node.handle(SteadyTime::ZERO, Input::Published { request: request.unwrap(), durable: true, held_us: 0 });
+    let is_reported = |node: &mut Node| {
+        node.poll_outbox();
+        outputs(node).any(|output| matches!(output, Output::Propose(Command::Published { .. })))
+    };
+    assert!(!is_reported(&mut node));
+    vote(&mut node, 0);
+    assert!(is_reported(&mut node));
+}
+
+#[test]
+fn records_come_due_in_a_stall_as_soon_at_a_node_whose_clock_is_behind() {
+    let [right, behind] = [0, 15 * SECOND].map(|own_behind_us| {
+        let mut node = start(ClusterState::sample(&[START_US]));
+        for second in 0..40 {
+            let position_us = START_US + second.min(10) * SECOND;
+            node.cx.cluster = Arc::new(ClusterState::sample(&[position_us]));
+            (second <= 10).then(|| hear(&mut node, position_us, 0));
+            vote(&mut node, own_behind_us);
+            pass_a_second(&mut node);
+        }
+        due(&mut node).bookings_before_us
+    });
+    assert!(right > START_US + 9 * SECOND);
+    assert_eq!(behind, right);
+}
+
+#[test]
+fn a_stall_brings_nothing_due_at_a_node_that_started_in_it() {
+    let stand_us = START_US - 20 * SECOND;
+    let mut node = start(ClusterState::sample(&[stand_us]));
+    (0..20).for_each(|_| pass_a_second(&mut node));
+    hear(&mut node, stand_us, 40 * SECOND);
+    node.cx.now += SECOND;
+    hear(&mut node, START_US + 21 * SECOND, 0);
+    pass_a_second(&mut node);
+    let seen_us = stand_us + 10 * SECOND;
+    assert!(node.lags.delay_us(seen_us, node.now()) > 30 * SECOND, "by what it has witnessed, that is due");
+    assert!(due(&mut node).bookings_before_us <= seen_us);
+}
