@@ -6,7 +6,9 @@
 
 **Cause.** A node asked the others whether they see its mark only once in each process.
 
-**Fix.** A node that learns that it was fenced stops publishing, and asks again. If the others have another sink, it exits, as at a start.
+**Fix.** A node that learns that it was fenced stops publishing, leaves a new mark, and asks again. If the others twice fail to see it, it exits, as at a start.
+
+**Failed attempt.** Asking about the same mark again. It passed a test with an empty new sink, but a copy of the sink has that mark too.
 
 **Not chosen.** Asking at intervals, or whenever another node starts: a right node would exit if the wrong one were the only one to answer.
 
@@ -14,4 +16,4 @@
 
 **Cost.** After a fencing, a node publishes nothing and shows `node_sink_up` 0 for one write and one read of its mark, or for as long as no other node can read the sink.
 
-**Test.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails with the call of `doubt` taken out.
+**Test.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails without a new mark.

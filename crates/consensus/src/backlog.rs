@@ -19,6 +19,8 @@ use crate::types::{Name, Raft, Types};
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an entry may take to commit. A sound link needs two round trips at most.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// The first entry of a term may take this much longer, since it waits for new links and for the logs to be compared.
+const FIRST_ENTRY: Duration = Duration::from_micros(2 * crosstap_timing::NEW_LINK_US);
 /// It may also take this many times as long as the leader's own disk did. Where all disks are slow, nobody would do
 /// better, and an election might not finish.
 const DISK_FACTOR: u32 = 4;
@@ -98,6 +100,8 @@ struct Log {
 struct Backlog {
     /// The last entry at each check that found a new one, until it is applied.
     awaited: VecDeque<Entry>,
+    /// An entry has been applied since this node took office.
+    is_settled: bool,
     steps_down: u32,
     since_slow: Duration,
 }
@@ -118,10 +122,18 @@ impl Backlog {
         }
         let Some(log) = log else {
             self.awaited.clear();
+            self.is_settled = false;
             return false;
         };
         if self.awaited.back().is_none_or(|entry| entry.index < log.last) {
             self.awaited.push_back(Entry { index: log.last, ..Entry::default() });
+        }
+        if !self.is_settled && self.awaited.front().is_some_and(|first| log.applied >= first.index) {
+            // Those behind it have waited for the same.
+            self.is_settled = true;
+            self.awaited
+                .iter_mut()
+                .for_each(|entry| *entry = Entry { index: entry.index, ..Entry::default() });
         }
         self.awaited.retain(|entry| log.applied < entry.index);
         for entry in &mut self.awaited {
@@ -131,11 +143,11 @@ impl Backlog {
             }
         }
         let Some(entry) = self.awaited.front() else { return false };
-        if entry.age > PATIENCE {
+        let age = entry.age.saturating_sub(if self.is_settled { Duration::ZERO } else { FIRST_ENTRY });
+        if age > PATIENCE {
             self.since_slow = Duration::ZERO;
         }
-        entry.age
-            > PATIENCE.saturating_mul(2u32.saturating_pow(self.steps_down)) + DISK_FACTOR * entry.for_own_disk
+        age > PATIENCE.saturating_mul(2u32.saturating_pow(self.steps_down)) + DISK_FACTOR * entry.for_own_disk
     }
 
     fn step_down(&mut self) {
@@ -151,9 +163,10 @@ mod tests {
     use super::*;
     use crate::types::Membership;
 
-    /// A leader appends an entry at each check for a minute. Its disk and the commit each trail by so many checks.
+    /// A settled leader appends an entry at each check for a minute. Its disk and the commit each trail by so many checks.
     /// Gives the check at which it is first overdue.
     fn overdue_at(backlog: &mut Backlog, disk: u64, commit: u64) -> Option<u64> {
+        backlog.check(Some(Log { last: Some(0), on_disk: Some(0), applied: Some(0) }));
         (1..600u64).find(|&now| {
             backlog.check(Some(Log {
                 last: Some(now),
@@ -168,6 +181,20 @@ mod tests {
         assert_eq!(overdue_at(&mut Backlog::default(), 0, 10), None);
         assert_eq!(overdue_at(&mut Backlog::default(), 0, 11), Some(11));
         assert_eq!(overdue_at(&mut Backlog::default(), 0, u64::MAX), Some(11));
+    }
+
+    #[test]
+    fn a_new_leader_has_time_to_make_its_links_in_each_term() {
+        let mut backlog = Backlog::default();
+        // Nothing commits until that check. Then the first entry does, and half a second later commits trail by as much.
+        for (linked_at, expected) in [(30, None), (30, None), (600, Some(41))] {
+            backlog.check(None);
+            let overdue_at = (1..600u64).find(|&now| {
+                let applied = now.checked_sub(linked_at).map(|since| if since < 5 { 1 } else { now - 5 });
+                backlog.check(Some(Log { last: Some(now), on_disk: Some(now), applied }))
+            });
+            assert_eq!(overdue_at, expected);
+        }
     }
 
     #[test]

@@ -10,6 +10,7 @@ use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
 use crosstap_timing::{HEARTBEAT_US, RETIREMENT_WAIT_US};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::handle::Handle;
@@ -86,12 +87,7 @@ async fn make_change(
     }
     // The operator may switch the node off as soon as this is answered.
     if let (Admin::RetireNode(name), Some(AdminOutcome::Done)) = (&command.change, outcome()) {
-        let (mut voters, mut leader) = (consensus.voters(), consensus.leader());
-        let released = async {
-            _ = voters.wait_for(|voters| !voters.contains(name)).await;
-            // A voter that starts needs the last leader's answer.
-            _ = leader.wait_for(|leader| leader.as_ref().is_some_and(|leader| leader != name)).await;
-        };
+        let released = await_release(name, consensus.voters(), consensus.leader());
         if timeout(RELEASE_WAIT, released).await.is_err() {
             return AdminReply::Unavailable(format!(
                 "node {name} is retired, but its vote is still needed; let it run"
@@ -99,6 +95,16 @@ async fn make_change(
         }
     }
     outcome().map_or_else(|| AdminReply::Unavailable("it no longer leads".into()), AdminReply::Decided)
+}
+
+async fn await_release(
+    name: &str,
+    mut voters: watch::Receiver<Vec<String>>,
+    mut leader: watch::Receiver<Option<String>>,
+) {
+    _ = voters.wait_for(|voters| !voters.iter().any(|voter| voter == name)).await;
+    // A voter that starts needs the last leader's answer.
+    _ = leader.wait_for(|leader| leader.as_ref().is_some_and(|leader| leader != name)).await;
 }
 
 /// Returns once the tap may be retired, or with the reason why it must not be. `None` if the node is stopping.
@@ -127,5 +133,22 @@ async fn await_retirement(
             (_, Retirement::Waits(None), _) => {}
         }
         sleep(Duration::from_micros(HEARTBEAT_US)).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_retired_leader_is_released_only_once_it_has_a_successor() {
+        let is_released = |leader: Option<&str>| {
+            let (voters, leader) =
+                (watch::channel(vec!["n2".into()]), watch::channel(leader.map(String::from)));
+            await_release("n1", voters.1, leader.1).now_or_never().is_some()
+        };
+        assert_eq!([Some("n1"), None, Some("n2")].map(is_released), [false, false, true]);
     }
 }

@@ -3,6 +3,8 @@
 
 use std::convert::Infallible;
 use std::path::Path;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -41,8 +43,9 @@ struct Shared {
     sink: Sink,
     marker: Marker,
     node: String,
-    /// Drawn at each start, and left in the sink for the other nodes to find.
-    mark: u64,
+    /// Left in the sink for the other nodes to find. It is drawn at each start and each doubt, since a copy of the sink
+    /// has the last one.
+    mark: AtomicU64,
     mark_reads: MarkReads,
     health: Mutex<Health>,
     doubted: Notify,
@@ -61,7 +64,7 @@ impl NodeSink {
     pub fn open(address: &str, node: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<NodeSink> {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let sink = Sink::open_marked(address, Some(marker.name.clone()))?;
-        let (node, mark) = (node.to_owned(), rand::random());
+        let (node, mark) = (node.to_owned(), AtomicU64::new(rand::random()));
         let (mark_reads, health, doubted) = Default::default();
         Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, mark_reads, health, doubted })))
     }
@@ -153,7 +156,7 @@ impl NodeSink {
         let Shared { sink, node, mark, .. } = &*self.0;
         let others = || cluster.counted_nodes().filter(|other| other.spec.name != *node);
         let asked = others().map(|other| {
-            let answer = peers.check_mark(&other.spec, *mark, limit);
+            let answer = peers.check_mark(&other.spec, mark.load(Relaxed), limit);
             async move { (answer.await, other.spec.name.as_str()) }
         });
         let mut asked: FuturesUnordered<_> = asked.collect();
@@ -206,8 +209,11 @@ impl NodeSink {
         loop {
             tokio::select! {
                 biased;
-                // A check that ended just then may have had its answers before.
-                () = self.0.doubted.notified() => self.0.health.lock().unwrap().is_shared = false,
+                () = self.0.doubted.notified() => {
+                    // A check that ended just then may have had its answers before.
+                    self.0.health.lock().unwrap().is_shared = false;
+                    self.0.mark.store(rand::random(), Relaxed);
+                }
                 error = self.confirm_and_probe(&cluster, &mut peers, renewal_interval) => return error,
             }
         }
@@ -221,6 +227,7 @@ impl NodeSink {
     ) -> anyhow::Error {
         let (sink, began) = (self.files(), Instant::now());
         let (mut limit, mut pause) = (ANSWER_TIMEOUT, Duration::ZERO);
+        let mut was_denied = false;
         while !self.is_shared() {
             tokio::time::sleep(std::mem::replace(&mut pause, CHECK_INTERVAL)).await;
             if let Err(error) = self.write_mark().await {
@@ -238,6 +245,8 @@ impl NodeSink {
                     )));
                 }
                 Ok(_) => {}
+                // A write of the mark before may have arrived late.
+                Err(_) if !was_denied => was_denied = true,
                 Err(error) => return error,
             }
         }
@@ -299,7 +308,7 @@ impl NodeSink {
         self.look_for_marker().await?;
         Ok(self
             .files()
-            .try_put(&mark_path(&self.0.node), mark_text(self.0.mark).into(), Duration::ZERO)
+            .try_put(&mark_path(&self.0.node), mark_text(self.0.mark.load(Relaxed)).into(), Duration::ZERO)
             .await?)
     }
 

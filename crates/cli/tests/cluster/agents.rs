@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use crosstap_agent::history::{self, Event};
-use crosstap_config::Identity;
+use crosstap_config::{Config, Identity};
 use crosstap_export::Labels;
 use crosstap_protocol::status::TapState;
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -229,19 +229,23 @@ fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
 
 #[test]
 fn a_tap_is_retired_only_once_the_cluster_has_got_as_far_as_the_order() {
-    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
-    let _taps = ["a", "b"].map(|name| {
+    let [batch, max_lag] = [250, 600_000].map(Duration::from_millis);
+    let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
+    let mut rig = Rig::with_settings(1, &["a", "b"], settings);
+    let start = |rig: &Rig, name| {
         let command = format!("tap --name {name} --read - --live");
         let mut tap = Job::start(rig.command(&command).stdin(Stdio::piped()));
         let mut pipe = tap.process.take_stdin().unwrap();
         pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
         (tap, pipe)
-    });
-    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
-    let ordered_us = crosstap_agent::wall_us();
-    succeed(&mut rig.command("admin retire-tap b"));
-    let status = rig.cluster.wait_for("answer", LIMIT, |_| true).unwrap();
-    assert!(status.committed_us >= ordered_us);
+    };
+    let _a = start(&rig, "a");
+    rig.cluster.wait_for("hear a", LIMIT, |status| status.taps[0].state == TapState::Live).unwrap();
+    let mut order = Job::start(&mut rig.command("admin retire-tap a"));
+    std::thread::sleep(Duration::from_secs(2));
+    assert!(order.is_running(), "nothing is committed without b");
+    let _b = start(&rig, "b");
+    order.succeeds();
 }
 
 #[test]

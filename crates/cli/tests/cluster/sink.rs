@@ -72,16 +72,12 @@ fn on_s3<'a>(command: &'a mut Command, mock: &S3Mock) -> &'a mut Command {
 
 /// Starts one of the rig's nodes, with a prefix in the mock as its sink.
 fn start_on_s3(rig: &Rig, mock: &S3Mock, name: &str, prefix: &str) -> Job {
-    start_on_s3_with(rig, mock, name, prefix, "")
-}
-
-fn start_on_s3_with(rig: &Rig, mock: &S3Mock, name: &str, prefix: &str, options: &str) -> Job {
     let text = fs::read_to_string(rig.cluster.config_path()).unwrap();
     let is_other = |line: &&str| !line.starts_with("sink");
     let lines: Vec<_> = text.lines().filter(is_other).collect();
     let config = rig.cluster.config.dir.join(format!("{name}.toml"));
     fs::write(&config, format!("sink = \"{}/{prefix}\"\n{}", S3Mock::SINK, lines.join("\n"))).unwrap();
-    let mut node = crosstap(&format!("node --name {name} {options} --workers 1 --memory 512MiB --config"));
+    let mut node = crosstap(&format!("node --name {name} --workers 1 --memory 512MiB --config"));
     node.arg(config).arg("--data").arg(rig.cluster.config.dir.join("data").join(name));
     Job::start(on_s3(&mut node, mock))
 }
@@ -112,30 +108,34 @@ fn a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix() {
 
 #[test]
 fn a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns() {
-    let (mut rig, mock) = (Rig::start(3, &[] as &[&str], Duration::from_secs(18)), S3Mock::start());
-    rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
-    let [n1, n2, mut n3] = ["n1", "n2", "n3"].map(|name| start_on_s3(&rig, &mock, name, "old"));
+    let mut rig = Rig::start(3, &[] as &[&str], Duration::from_secs(18));
     let await_sink = |rig: &Rig, node| _ = await_reply(rig, node, "/metrics", "\ncrosstap_node_sink_up 1");
-    let is_up = |status: &Status| status.ready && status.nodes[2].shards > 0;
-    let pause = |rig: &mut Rig, n3: &mut Job| {
-        rig.cluster.wait_for("use n3", LIMIT, is_up).unwrap();
+    let pause_n3 = |rig: &mut Rig| {
+        rig.cluster.wait_for("use n3", LIMIT, |status| status.ready && status.nodes[2].shards > 0).unwrap();
         (0..3).for_each(|node| await_sink(rig, node));
-        n3.process.signal(Signal::STOP).unwrap();
+        rig.cluster.nodes[2].signal(Signal::STOP).unwrap();
         rig.cluster
             .wait_for("fence n3", LIMIT, |status| status.ready && status.nodes[2].shards == 0)
             .unwrap();
     };
-    pause(&mut rig, &mut n3);
-    n3.process.signal(Signal::CONT).unwrap();
-    pause(&mut rig, &mut n3);
+    pause_n3(&mut rig);
+    rig.cluster.nodes[2].signal(Signal::CONT).unwrap();
+    pause_n3(&mut rig);
 
-    // One at a time they would be refused the new sink, and together they need the third voter.
-    drop((n1, n2));
-    let start = |name| start_on_s3_with(&rig, &mock, name, "new", "--force-vote");
-    let _moved = ["n1", "n2"].map(start);
+    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill().unwrap());
+    let (copy, config) = (rig.dir.path().join("copy"), rig.cluster.config_path());
+    succeed(Command::new("cp").arg("-a").arg(rig.sink()).arg(&copy));
+    let text = fs::read_to_string(&config).unwrap();
+    let others: Vec<_> = text.lines().filter(|line| !line.starts_with("sink")).collect();
+    fs::write(&config, format!("sink = {copy:?}\n{}", others.join("\n"))).unwrap();
+    // They would wait for the third voter.
+    let start = |name| format!("node --name {name} --workers 1 --memory 512MiB --force-vote");
+    let _moved = ["n1", "n2"].map(|name| Job::start(&mut rig.command(&start(name))));
     (0..2).for_each(|node| await_sink(&rig, node));
-    n3.process.signal(Signal::CONT).unwrap();
-    assert!(n3.fails().contains("is not the one that"));
+    let n3 = &mut rig.cluster.nodes[2];
+    n3.signal(Signal::CONT).unwrap();
+    assert!(n3.wait(LIMIT).unwrap().is_some_and(|status| !status.success()));
+    assert!(n3.output().contains("is not the one that"));
 }
 
 #[test]

@@ -274,8 +274,10 @@ impl Controller {
                 out_of_date: member.up
                     && report.is_some_and(|report| !booted || report.shards != counts[index]),
                 // One that comes back from a partition still reports the commit that was cut short.
+                // And what a commit took before this term was spent waiting for a leader.
                 slow: stuck.contains(&node)
-                    || (booted && report.is_some_and(|report| report.commit_age_us > stall_us)),
+                    || (booted
+                        && report.is_some_and(|report| report.commit_age_us.min(leading_for_us) > stall_us)),
             };
             let diagnosis = monitor.diagnose(symptoms, now);
             health[index] = diagnosis.health;

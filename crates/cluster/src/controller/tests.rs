@@ -14,13 +14,8 @@ struct Outcome {
     step_down: Option<(StepDown, u64)>,
 }
 
-/// `beat` may change the cluster state and a node's report, and says whether that arrives. Raft has `voters` voters.
-fn play(voters: usize, beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> Outcome {
-    let mut cluster = cluster("abcde");
-    cluster.taps = ClusterState::sample(&[0]).taps;
-    let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
-    (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
-    let tuning = Tuning {
+fn tuning() -> Tuning {
+    Tuning {
         max_lag_us: 24 * SECOND,
         commit_interval_us: 2 * SECOND,
         failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
@@ -28,8 +23,16 @@ fn play(voters: usize, beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report
         memory_bytes: 0,
         usable_bytes: 0,
         outbox_bytes: 0,
-    };
-    let (mut controller, mut outcome) = (Controller::new(&tuning), Outcome::default());
+    }
+}
+
+/// `beat` may change the cluster state and a node's report, and says whether that arrives. Raft has `voters` voters.
+fn play(voters: usize, beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> Outcome {
+    let mut cluster = cluster("abcde");
+    cluster.taps = ClusterState::sample(&[0]).taps;
+    let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
+    (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
+    let (mut controller, mut outcome) = (Controller::new(&tuning()), Outcome::default());
     controller.voters = NodeId::all().take(voters).collect();
     for now_us in (1..120).map(|beat| beat * HEARTBEAT_US) {
         let now = SteadyTime::from_micros(now_us);
@@ -69,6 +72,38 @@ fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
     assert_eq!(fenced([1, 1, 1, 1, 7]), [4].into());
     assert_eq!(fenced([4, 4, 5, 6, 7]), [].into());
     assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
+}
+
+#[test]
+fn the_time_that_a_commit_waited_for_a_leader_gets_no_node_fenced() {
+    // Node 4's commit began 4 s before the term, and the new leader's log reaches it at that second.
+    for (reached_s, fenced) in [(4, [].into()), (30, [(4, 5)].into())] {
+        let outcome = play(3, |now_us, node, _, report| {
+            let waits = node.0 == 4 && now_us <= reached_s * SECOND;
+            report.commit_age_us = if waits { now_us + 4 * SECOND } else { 0 };
+            true
+        });
+        assert_eq!(outcome.fenced, fenced);
+    }
+}
+
+#[test]
+fn a_voter_that_does_not_lead_notes_a_nodes_failures_for_its_probation() {
+    let (mut cluster, mut controller) = (cluster("abcde"), Controller::new(&tuning()));
+    let at = |second| SteadyTime::from_micros(second * SECOND);
+    controller.handle_report(NodeId(4), Report::default(), at(0));
+    // Node 4 has the only shard, and loses it at 1 s and again at 3 s.
+    for (second, owner) in (0..).zip([4, 0, 4, 0]) {
+        let shard = crate::state::Shard { owner: Some(NodeId(owner)), ..Default::default() };
+        (cluster.layout.shards, cluster.shards) = (1, [shard.into()].into_iter().collect());
+        Arc::make_mut(&mut cluster.members[4]).epoch = second;
+        controller.tick(&cluster, false, at(second));
+    }
+    let health = [14, 15].map(|second| {
+        let well = Symptoms { gone: false, booted: true, cut_off: false, out_of_date: false, slow: false };
+        controller.nodes.get_mut(&NodeId(4)).unwrap().diagnose(well, at(second)).health
+    });
+    assert!(health == [Health::Healthy, Health::Stable]);
 }
 
 /// An open bug: see journal/bugs/leader-on-a-narrow-link.md.
