@@ -225,9 +225,7 @@ impl<'a> Supervisor<'a> {
             history.append([Event::End { counters: counters.clone(), wall_us: wall_us() }]);
             result = result.and(history.check());
         }
-        // A live tap that was given up on has still done its work. A replay of which nothing counted has not.
-        let is_vain_replay = crosstap_protocol::ids::is_replay(shared.hello.feed) && counters.counted == 0;
-        if counters.refused > 0 && (!shared.hello.live || is_vain_replay) {
+        if counters.refused > 0 && fails_by_refusals(shared.hello, counters.counted) {
             result = result.and(Err(anyhow!(
                 "{} packets were refused, because the cluster is already past their time or has a stopped \
                  shard (see `crosstap status`); older traffic needs a new cluster, or `crosstap analyze`",
@@ -291,5 +289,21 @@ impl EndDetector {
             return (overdue || (source_ended && buffer.counters().pending == 0)).then_some(Ok(()));
         }
         None
+    }
+}
+
+/// A live tap that was given up on has still done its work. A replay of which nothing counted has not.
+fn fails_by_refusals(hello: Hello, counted: u64) -> bool {
+    !hello.live || (crosstap_protocol::ids::is_replay(hello.feed) && counted == 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
+        let fails = |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step_us: 1 }, 0);
+        assert_eq!([true, false].map(fails), [false, true]);
     }
 }

@@ -15,7 +15,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Handshake, PartialReason, Record};
 
 use crate::harness::*;
-use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::live::PCAP_HEADER;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PCAP_HEADER_BYTES: usize = 24;
@@ -209,22 +209,6 @@ fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
     fail_with(&mut rig.command("replay --live a.pcap"), "belongs to a live agent");
     let status = rig.cluster.wait_for("answer", LIMIT, |_| true).unwrap();
     assert_eq!(status.taps.iter().map(|tap| tap.feed).collect::<Vec<_>>(), before);
-}
-
-#[test]
-fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
-    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
-    let refused = rig.cluster.wait_for("refuse a packet", LIMIT, |status| {
-        pipe.write_all(&pcap_syn(crosstap_agent::wall_us() + 86_400_000_000, 1)).unwrap();
-        status.taps[0].books.as_ref().is_some_and(|books| books.refused > 0)
-    });
-    refused.unwrap();
-    tap.terminate();
-    let counters = tap.succeeds();
-    assert!(printed_counter(&counters, "refused") > 0 && printed_counter(&counters, "counted") == 0);
 }
 
 #[test]
