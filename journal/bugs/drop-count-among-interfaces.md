@@ -13,4 +13,7 @@ Until the count comes, the pipe of an interface that drops everything is byte fo
 partial in both. The second would make all records partial for good beside any unused interface.
 `live::a_live_frames_drop_count_…` in `crates/cli` is expected to fail.
 
+**Tried.** The tap had a gap while an interface that had shown a frame was 2 s behind another. The open test then passed. But when sound traffic moved from one
+interface to the other, as on a standby link, 22 of 22 records had a gap, against none before. It would never have ended, so the change was dropped.
+
 **Tests.** `gaps::a_frames_drop_count_…` and `gaps::such_a_drop_count_…` in `crates/analyze`.

@@ -43,5 +43,8 @@ A link that falls quiet and a tool that is stopped both give no byte, for as lon
 `a_sparse_or_young_pipe_that_stalls_…` feed the very same frames and silence, and demand opposite answers. So no rule passes both. To side with the second would make every
 record in the cluster partial whenever one pipe's link rests for 18 s. Other thresholds only move the line. Looking at the writer's process would miss `ssh`, and a tool that hangs without being stopped.
 
+We tried it: every pipe that had given a frame counted as regular. The open test then passed. But a sound pipe with a frame every 7 s, under a `max-lag` of 4 s, had a gap in
+4 of 4 records, against none before. So would any link that rests for longer than `max-lag`. Three tests of quiet pipes failed too, and the change was dropped.
+
 ## Tests
 `pipe_pace::tests` in `crates/agent`. Among them `a_sparse_or_young_pipe_that_stalls_…` is expected to fail.
