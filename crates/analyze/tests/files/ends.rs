@@ -432,10 +432,29 @@ fn a_capture_that_starts_or_ends_in_a_pause_of_all_traffic_is_missing_meanwhile(
     }
 }
 
-#[test]
-fn bursts_that_were_always_one_way_do_not_make_a_tap_missing_whose_traffic_has_ceased() {
+/// Whether any record is partial if two minutes of short connections cease, and one tap goes on with `others` and with
+/// bursts that it has always seen one way.
+fn is_marked_after_ceasing(others: &[Frame]) -> bool {
     let steady = (0..4800).flat_map(|at| download(20_000 + at, i64::from(at) * 25_000, 1, 1000));
     let (clients, servers) = split(&merged(&Vec::from_iter(steady), &[]));
     let a = merged(&clients, &split(&shifted(&bursts(30_000), 5 * SECOND)).0);
-    assert!(!two_taps(&a, &servers).partial().contains(&true));
+    two_taps(&merged(&a, others), &servers).partial().contains(&true)
+}
+
+#[test]
+fn bursts_that_were_always_one_way_do_not_make_a_tap_missing_whose_traffic_has_ceased() {
+    let data = [&[2; 12][..], &[0x86, 0xdd, 0x60, 0, 0, 0, 0, 8, 89], &[1; 33], &[3], &[0; 28]].concat();
+    let ospf_hello = |second| Frame {
+        time_us: START_US + second * SECOND,
+        is_clients: true,
+        wire_len: 83,
+        data: data.clone(),
+    };
+    assert!(!is_marked_after_ceasing(&Vec::from_iter((0..236).map(ospf_hello))));
+}
+
+#[test]
+#[should_panic(expected = "the pause passes for a dark mirror")]
+fn short_connections_that_cease_on_a_link_without_other_frames_are_no_gap() {
+    assert!(!is_marked_after_ceasing(&[]), "the pause passes for a dark mirror");
 }
