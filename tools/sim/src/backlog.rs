@@ -76,6 +76,27 @@ fn after_an_outage_the_outbox_shrinks_on_a_link_with_little_headroom() {
     }
 }
 
+#[test]
+fn a_backlog_is_reported_a_few_files_at_a_time_while_the_log_takes_none() {
+    const OVER_US: u64 = 200 * SECOND;
+    let outage =
+        Fault { at_us: STEADY_US, for_us: OVER_US - STEADY_US, kind: Kind::SinkOutage, node: None, tap: 0 };
+    let scenario = scenario(3, vec![outage]);
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.run_until(OVER_US - SECOND).unwrap();
+    assert!(world.raft.cluster.outbox().count() > 300);
+    world.raft.is_stalled = true;
+    world.run_until(OVER_US + 20 * SECOND).unwrap();
+    let before = world.raft.proposals;
+    world.run_until(OVER_US + 21 * SECOND).unwrap();
+    let proposals = world.raft.proposals - before;
+    assert!((1..150).contains(&proposals), "{proposals} in a second");
+    world.raft.is_stalled = false;
+    world.run_until(END_US).unwrap();
+    assert!(world.raft.cluster.outbox().count() < 20);
+}
+
 fn assert_on_time(change: impl Fn(&mut World)) {
     let scenario =
         Scenario { profile: "lone-syns,taps=1,pps=200,duration=80s".into(), ..scenario(3, Vec::new()) };

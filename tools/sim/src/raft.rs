@@ -24,11 +24,15 @@ pub struct Raft {
     pub leader: Option<usize>,
     /// When the next leader is elected, while this one lacks a majority.
     pub election_us: Option<u64>,
+    /// The leader stays, but takes no entry, as if it were overloaded.
+    pub is_stalled: bool,
+    /// Also those that never arrived.
+    pub proposals: u64,
 }
 
 impl Raft {
     pub fn new(genesis: ClusterState) -> Raft {
-        Raft { cluster: Arc::new(genesis), leader: None, election_us: None }
+        Raft { cluster: Arc::new(genesis), leader: None, election_us: None, is_stalled: false, proposals: 0 }
     }
 }
 
@@ -93,6 +97,7 @@ impl World<'_> {
     }
 
     pub fn propose(&mut self, node: usize, command: Command) {
+        self.raft.proposals += 1;
         let Some(leader) = self.leader_for(node).filter(|&leader| self.calls(node, leader)) else { return };
         let delay_us = self.network.delay_us(Party::Node(node), Party::Node(leader))
             + self.rng.random_range(0..50 * MILLISECOND);
@@ -113,7 +118,7 @@ impl World<'_> {
     }
 
     pub fn append(&mut self, command: &Command) {
-        if self.raft.election_us.is_some() {
+        if self.raft.election_us.is_some() || self.raft.is_stalled {
             return;
         }
         self.violation = self.violation.take().or(self.repeats.check(&self.raft.cluster, command).err());

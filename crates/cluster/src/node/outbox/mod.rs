@@ -16,6 +16,9 @@ use crate::state::{Command, OutboxFile};
 use crosstap_protocol::ids::{CommitId, ObjectId};
 use crosstap_timing::{RETRY_US, SteadyTime};
 
+/// So many files at most are reported and not yet struck off. Each report is a call to the leader, on a link of its own.
+const MAX_REPORTED: usize = 16;
+
 pub(super) struct Outbox {
     /// No further file is read while more than half of this many bytes are being read or uploaded.
     budget_bytes: u64,
@@ -80,12 +83,15 @@ impl Outbox {
     /// that. Recorded traffic has no delay.
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
+        let is_reported = |file: &&File| matches!(file.state, State::Published { due, .. } if cx.now < due);
+        let mut room = MAX_REPORTED.saturating_sub(self.files.values().filter(is_reported).count());
         for (&id, File { state, .. }) in &mut self.files {
             if let State::Published { at, held_us, due } = state
                 && cx.now >= *due
+                && room > 0
                 && let Some(wall_us) = wall_us().or(outbox_file(cx, id).deadlines.is_empty().then_some(0))
             {
-                *due = cx.now + RETRY_US;
+                (*due, room) = (cx.now + RETRY_US, room - 1);
                 let arrived_us = wall_us.saturating_sub(cx.now - *at).saturating_sub(*held_us);
                 let Lateness { late_records, worst_delay_us } = Lateness::of(outbox_file(cx, id), arrived_us);
                 cx.emit(Output::Propose(Command::Published {
