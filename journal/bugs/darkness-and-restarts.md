@@ -26,6 +26,11 @@ A gap until the first frame after every takeover would need no memory. But resta
 record in the cluster partial. A field in the cluster state would replace both ways, but change a stored format. To assume darkness whenever nobody remembers would make
 standby links `missing` after every upgrade.
 
+The nodes' file caused a false gap, as an independent tester of the fix found. A node that was down while the mirror came back brought the old darkness back
+to a later agent on an idle link, and 25 of 25 records of another tap were partial. So an agent now heeds the nodes only until 5 s after most of them have answered.
+A node that returns just as the agent starts is still heeded, which errs on the safe side. Darkness that only a late minority knows of is forgotten.
+`a_node_that_returns_long_after_…` in `crates/protocol` failed on the old code.
+
 ## Cost
 `Welcome` has one more field. A busy link that falls wholly silent while its agent is down is `missing` until its next frame of any kind.
 A node writes one small file whenever a tap goes dark or comes back.

@@ -13,4 +13,7 @@ A read counts like an open, since this host's own NFS server reports its reads, 
 **Cost.** On NFS, SMB, FUSE and unknown file systems there is a file and two lines of log for each batch that is lost. So that this stays cheap,
 the directory is now listed only when the room that is known does not suffice. Real NFS was not tried.
 
+**What it broke.** `analyze` held every spool open, so 25,000 such files ended in "Too many open files", as an independent tester of the fix found. It now opens a file
+for each batch that it reads. A file that is removed meanwhile is a fault and a gap. `spools::spools_are_not_all_held_open` in `crates/analyze` failed on the old code.
+
 **Tests.** `open_watch::tests` in `crates/agent`. Both failed on the old code.

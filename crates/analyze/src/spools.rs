@@ -34,17 +34,18 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
         {
             entries.push((files.len(), entry));
         }
-        files.push((path, reader));
+        files.push((path, reader.step_us()));
     }
-    let step_us = files.first().map_or(1, |(_, reader)| reader.step_us());
+    let step_us = files.first().map_or(1, |&(_, step_us)| step_us);
     ensure!(
-        files.iter().all(|(_, reader)| reader.step_us() == step_us),
+        files.iter().all(|&(_, files_us)| files_us == step_us),
         "the spools of tap {name:?} have different batch lengths; analyze them separately"
     );
     entries.sort_by_key(|(_, entry)| entry.to_us);
     let gaps = gaps(entries.iter().map(|(_, entry)| *entry).collect(), step_us);
+    let paths = files.into_iter().map(|(path, _)| path).collect();
     let mut spools =
-        Spools { files, entries: entries.into_iter().peekable(), step_us, step: Vec::new().into_iter() };
+        Spools { paths, entries: entries.into_iter().peekable(), step_us, step: Vec::new().into_iter() };
     let mut tap = Tap::new(name, move |inlet| spools.read(inlet));
     (*tap.inlet.gaps(), tap.inlet.faults) = (gaps, faults);
     Ok(tap)
@@ -71,7 +72,8 @@ fn gaps(mut entries: Vec<SpoolEntry>, step_us: u64) -> Vec<Range<u64>> {
 }
 
 struct Spools {
-    files: Vec<(PathBuf, SpoolReader<File>)>,
+    /// Each is open only while an entry is read, since there may be more than a process can hold open.
+    paths: Vec<PathBuf>,
     /// The unread entries in time order, each with its file's index.
     entries: Peekable<vec::IntoIter<(usize, SpoolEntry)>>,
     step_us: u64,
@@ -97,8 +99,9 @@ impl Spools {
         };
         let (mut packets, mut seen) = (Vec::new(), HashSet::new());
         while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step) {
-            let (path, reader) = &mut self.files[file];
-            match reader.read(&entry).with_context(|| path.display().to_string()) {
+            let path = &self.paths[file];
+            let read = || SpoolReader::new(File::open(path)?)?.read(&entry);
+            match read().with_context(|| path.display().to_string()) {
                 // A restarted file tap spools the same slices again.
                 Ok(batch) => {
                     for slice in batch.slices.iter().filter(|slice| seen.insert(slice.bytes.clone())) {

@@ -65,6 +65,22 @@ fn a_torn_spool_gives_its_whole_batches_and_a_fault_that_names_it() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn spools_are_not_all_held_open() {
+    let (dir, (traffic, batches)) = (tempfile::tempdir().unwrap(), feed());
+    let folder = dir.path().canonicalize().unwrap();
+    for (number, batch) in batches.chunks(1).enumerate() {
+        write(&folder.join(format!("a.{number}.lost.spool")), batch);
+    }
+    let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+    let inputs = crosstap_inputs::open(&[format!("a={}", folder.display())], options).unwrap();
+    let spooled = open_taps(inputs, RULES).unwrap();
+    let open = std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|fd| fd.ok()?.path().read_link().ok());
+    assert_eq!(open.filter(|path| path.starts_with(&folder)).count(), 0);
+    assert_same_records(analyse(spooled, 2, AMPLE_BYTES).0, analyse(taps(&traffic), 1, AMPLE_BYTES).0);
+}
+
+#[test]
 fn an_empty_file_beside_spools_is_left_out() {
     let (dir, (traffic, batches)) = (tempfile::tempdir().unwrap(), feed());
     let good = write(&dir.path().join("a.1.lost.spool"), &batches);

@@ -22,8 +22,11 @@ use crate::messages::{
 };
 use crate::seals::{Seal, Seals};
 use crate::spans::Spans;
-use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SteadyTime, TRANSMIT_POLL_US};
+use crosstap_timing::{BUFFER_MARGIN_US, HEARTBEAT_US, SECOND, SteadyTime, TRANSMIT_POLL_US};
 
+/// For how long the other nodes are asked about darkness once most have answered. One that comes later was away, and
+/// may have missed its end.
+const DARKNESS_HEEDED_US: u64 = 5 * SECOND;
 /// A data message takes no further slices past this size, so that heartbeats get their turn.
 const MESSAGE_BYTES: usize = 2 << 20;
 /// A larger slice may not fit in a frame, beside the others and the message itself.
@@ -111,6 +114,8 @@ pub struct TapBuffer {
     /// Whether the agent before this one left the tap busy or dark, so that the time until the first frame is a gap.
     /// The driver may know that at the start, and so may a node.
     pub was_busy: bool,
+    /// Until when, in the batches' time, a node's word on that counts.
+    heeds_darkness_until_us: u64,
     /// A driver that watches for darkness keeps this up to date before it pushes. It is `u64::MAX` until a frame comes.
     pub first_frame_us: u64,
     /// While the driver keeps this set, no node learns of any batch, so that [`start_over`](Self::start_over) can
@@ -209,6 +214,7 @@ impl TapBuffer {
             is_dark: false,
             source_delay_us: 0,
             was_busy: false,
+            heeds_darkness_until_us: u64::MAX,
             first_frame_us: 0,
             is_provisional: false,
             acks: VecDeque::new(),
@@ -232,6 +238,12 @@ impl TapBuffer {
     pub fn push(&mut self, batch: Batch, now: SteadyTime) {
         assert!(batch.from_us == self.captured_us && batch.to_us > batch.from_us, "batches must tile time");
         self.captured_us = batch.to_us;
+        if self.heeds_darkness_until_us == u64::MAX
+            && 2 * self.sessions.iter().flatten().filter(|session| session.welcomed).count()
+                > self.nodes.len()
+        {
+            self.heeds_darkness_until_us = batch.to_us.saturating_add(DARKNESS_HEEDED_US);
+        }
         let step_start_us = self.step_of(batch.to_us - 1);
         if self.lead_in_us.is_none() {
             self.lead_in_us = Some(if batch.slices.is_empty() { batch.to_us } else { step_start_us });
@@ -279,6 +291,7 @@ impl TapBuffer {
         }
         self.backlogs.fill_with(Backlog::default);
         self.seals = Seals::default();
+        self.heeds_darkness_until_us = u64::MAX;
         (self.captured_us, self.settled_us, self.lead_in_us) = (0, 0, None);
     }
 
@@ -383,6 +396,7 @@ impl TapBuffer {
                     (true, SteadyTime::ZERO, false);
                 session.until_us = until_us;
                 self.committed_end_us = self.committed_end_us.max(until_us);
+                let was_dark = was_dark && self.captured_us < self.heeds_darkness_until_us;
                 let was_busy = took_over && (self.was_busy || was_dark);
                 if (took_over, was_busy) != (self.took_over, self.was_busy) {
                     (self.took_over, self.was_busy) = (took_over, was_busy);

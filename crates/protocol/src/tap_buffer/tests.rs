@@ -602,6 +602,25 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
 }
 
 #[test]
+fn a_node_that_returns_long_after_most_have_answered_does_not_bring_back_old_darkness() {
+    for (answered, late_s, is_heeded) in [(2, 3, true), (1, 60, true), (2, 60, false)] {
+        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+        let nodes = ["a", "b", "c"].map(|name| NodeAddress { name: name.into(), address: name.into() });
+        let buffer = &mut TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30));
+        buffer.first_frame_us = u64::MAX;
+        (0..3).for_each(|node| buffer.handle_connected(node));
+        (0..answered).for_each(|node| buffer.handle_message(node, welcome(true)));
+        (0..late_s).for_each(|second| push(buffer, 1000 + second));
+        let mut message = welcome(true);
+        if let ToTap::Welcome { was_dark, .. } = &mut message {
+            *was_dark = true;
+        }
+        buffer.handle_message(2, message);
+        assert_eq!(buffer.awaits_first_frame(), is_heeded, "{late_s} s after {answered} nodes");
+    }
+}
+
+#[test]
 fn a_node_with_an_older_state_does_not_undo_a_move() {
     let mut buffer = tap(true);
     (0..2).for_each(|node| buffer.handle_connected(node));
