@@ -34,10 +34,10 @@ FROM versioned_records;
 -- come since. A hash that matches by chance only has a whole connection joined with nothing.
 CREATE OR REPLACE VIEW version_2_records AS
 SELECT * EXCEPT (own_began, client_is_low, endpoints), own_began AS began,
-    bitmapContains(assumeNotNull((
-        SELECT groupBitmapState(assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, resumed_from)))
+    assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, began)) IN (SELECT arrayJoin((
+        SELECT groupArray(assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, resumed_from)))
         FROM versioned_records WHERE resumed_from IS NOT NULL
-    )), assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, began))) AS is_piece
+    ))) AS is_piece
 FROM sided_records WHERE endpoints NOT IN (SELECT endpoints FROM sided_records WHERE version_1);
 
 -- Each piece with when its connection began, and whether it has the first piece's roles. Version 1 does not say, so
