@@ -12,6 +12,9 @@ missing seconds can hold, and the earlier side the rest. Adjacent ranges still a
 Turned down: counting only the missing seconds makes a second of every truncated frame. Null at such an edge would be null for every range of a dead
 tap. `refused` and `dropped` have no such second source, and still go to the next sample's minute.
 
+A tester of the fix found a dead tap's total null, or too low, until the next minute's first sample. A gap that filled the last interval and goes on
+to the range's end now counts up to there.
+
 **Cost.** One more minute is read if a range ends just after a gap.
 
 **Tests.** `a_gap_that_begins_in_a_minutes_last_seconds_is_not_denied_there` failed before the fix. As an expected failure it had samples only, and

@@ -35,6 +35,8 @@ struct Feed {
     taken_us: u64,
     /// The end of the latest second in which it had a gap.
     missing_until_us: u64,
+    /// Whether it was missing for all the time between its latest two samples.
+    is_away: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -121,14 +123,17 @@ impl Feeds {
         minutes[0] <= sampled && minutes[1] > sampled + 1
     }
 
-    /// Ends the range at `end_us`, with what the first minute after it shows.
-    pub fn close(&mut self, end_us: u64, minute: u64, later: &Summary) {
+    /// Ends the range at `end_us`, with what the first minute after it shows, if the run has one.
+    pub fn close(&mut self, end_us: u64, later: Option<&(u64, Summary)>) {
         if self.end_short_of(end_us) {
-            return self.confirm(later);
+            return later.into_iter().for_each(|(_, later)| self.confirm(later));
         }
         for (name, feed) in &mut self.taps {
-            let carried_us = feed.gap_before(end_us, name, minute, later);
-            feed.totals[GAP].correct(carried_us, u64::saturating_add);
+            let sampled_us = later.and_then(|(minute, later)| feed.gap_before(end_us, name, *minute, later));
+            // Until the next sample, only a gap that has simply gone on is known.
+            let goes_on = feed.is_away && feed.missing_until_us == end_us;
+            let carried_us = sampled_us.unwrap_or(if goes_on { end_us - feed.taken_us } else { 0 });
+            feed.totals[GAP].correct(Some(carried_us), u64::saturating_add);
         }
     }
 
@@ -186,7 +191,9 @@ impl Feed {
 
     fn add(&mut self, sample: &HealthSample) {
         self.is_sampled = true;
-        if !sample.is_opening() {
+        if !sample.is_opening() && sample.time_us > self.taken_us {
+            let rise_us = sample.gap_us.saturating_sub(self.totals[GAP].latest.unwrap_or(0));
+            self.is_away = rise_us + SECOND > sample.time_us - self.taken_us;
             self.taken_us = sample.time_us;
         }
         self.max_lag_us = self.max_lag_us.max(sample.lag_us);

@@ -103,13 +103,10 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     }
     // If nothing follows, the run is over, and so are its gaps and drops.
     let end_us = range.end.saturating_mul(MINUTE_US);
-    if range.end < u64::MAX
-        && (feeds.end_short_of(end_us) || feeds.has_unsampled_gap())
-        && let Some((later_minute, later)) =
-            std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?
-        && !feeds.end_with_their_run([last_minute, later_minute])
-    {
-        feeds.close(end_us, later_minute, &later);
+    if range.end < u64::MAX && (feeds.end_short_of(end_us) || feeds.has_unsampled_gap()) {
+        let later = std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?;
+        let later = later.filter(|(minute, _)| !feeds.end_with_their_run([last_minute, *minute]));
+        feeds.close(end_us, later.as_ref());
     }
     finder.doubt(found.doubtful);
     if finder.has_spell_before(range.start) {

@@ -186,7 +186,8 @@ async fn gaps_by_minute(gaps_ms: &[(u64, u64)], sampled_s: &[u64]) -> [u64; 4] {
     let mut totals = [0; 4];
     for (total, (from, to)) in totals.iter_mut().zip([(0, 1), (1, 2), (2, 3), (0, 3)]) {
         let query = options(&format!("--from 2027-01-15T08:0{from} --to 2027-01-15T08:0{to}"));
-        *total = fixture.report(Kind::Taps, &query).await[0]["feed_gap_ms"].as_u64().unwrap();
+        let rows = fixture.report(Kind::Taps, &query).await;
+        *total = rows.first().and_then(|row| row["feed_gap_ms"].as_u64()).unwrap_or(u64::MAX);
     }
     totals
 }
@@ -198,6 +199,9 @@ async fn a_gap_that_begins_in_a_minutes_last_seconds_is_not_denied_there() {
     let steady = [0, 4, 54, 60, 64, 114, 120, 124, 174];
     assert_eq!(gaps_by_minute(&[(55_000, 58_000)], &steady).await, [3000, 0, 0, 3000]);
     assert_eq!(gaps_by_minute(&[(30_000, 150_000)], &steady).await, [30_000, 60_000, 30_000, 120_000]);
+    for cut_short in [&steady[..8], &[0, 4, 54, 60, 64, 104, 114, 120], &[0, 4, 54, 60, 64, 104, 114]] {
+        assert_eq!(gaps_by_minute(&[(30_000, 120_000)], cut_short).await[..2], [30_000, 60_000]);
+    }
     let brief = [(10_000, 10_250), (56_000, 56_250), (70_000, 70_001)];
     assert_eq!(gaps_by_minute(&brief, &steady).await, [500, 1, 0, 501]);
 }
