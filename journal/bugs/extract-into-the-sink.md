@@ -9,7 +9,8 @@
 **Fix.** A target with summaries is refused. Extracts have none, so several still gather in one place.
 
 **A tester of the fix** found that it still took a folder inside the sink, a new cluster's sink, and an extract as its own target. A target in
-the source, also through a link, or with a `nodes` folder is now refused too. The test failed before that.
+the source, also through a link, or with a `nodes` folder is now refused too. A second tester showed the same for a folder in
+another sink, and through `..`. The test failed before each of these. On S3, only the source's prefix and the target itself are looked at.
 
 **Cost.** None.
 

@@ -69,7 +69,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         ensure!(difference.is_empty(), "{} and {other} hold different records", args.sink);
         printed?;
     } else if let Some(to) = args.extract {
-        ensure!(!sink.holds(&to), "{to} lies in the sink that is read; extract into a place of its own");
+        ensure!(!sink.holds(&to), "{to} lies in a sink; extract into a place of its own");
         let target = Sink::open(&to)?;
         let is_in_use =
             target.folders("").await?.iter().any(|folder| [SUMMARIES, NODES].contains(&&**folder));

@@ -211,8 +211,17 @@ fn a_sample_is_not_extracted_into_a_sink_that_is_in_use() {
         command
     };
     std::fs::create_dir_all(dir.path().join("new/nodes")).unwrap();
+    std::fs::write(dir.path().join("new/.crosstap-1"), "").unwrap();
     std::os::unix::fs::symlink("sink/connections", dir.path().join("link")).unwrap();
-    for place in ["./sink", "sink/connections", "sink/sample/deeper", "link/sample", "new"] {
+    for place in [
+        "./sink",
+        "sink/connections",
+        "sink/sample/deeper",
+        "link/sample",
+        "new",
+        "new/sample",
+        "nope/../sink/in",
+    ] {
         fail_with(&mut extract(place), "extract into a place of its own");
     }
     assert!(!dir.path().join("sink/sample").exists());

@@ -4,6 +4,7 @@ mod directory;
 mod s3;
 
 use std::io;
+use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -14,7 +15,7 @@ use s3::Bucket;
 use tokio::time::timeout;
 
 use crate::off_thread;
-use crosstap_export::layout::{NODES, NOTHING_FOUND, RECORDS, SUMMARIES, UNFINISHED};
+use crosstap_export::layout::{MARKER_PREFIX, NODES, NOTHING_FOUND, RECORDS, SUMMARIES, UNFINISHED};
 use crosstap_export::{ExportFile, FormatError, Problem};
 
 const PUTS_AT_ONCE: usize = 8;
@@ -129,15 +130,27 @@ impl Sink {
         Ok(Sink { address: address.into(), store: Store::S3(Arc::new(bucket)) })
     }
 
-    /// Whether that address, which need not exist, is this sink's or lies inside it.
+    /// Whether that address, which need not exist, lies in this sink or in another directory that is one.
     pub fn holds(&self, address: &str) -> bool {
-        let resolved = |address: &str| {
-            let path = std::path::absolute(address).ok().filter(|_| !is_url(address))?;
-            path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok())
+        if is_url(address) || !self.is_directory() {
+            return Path::new(address).starts_with(&*self.address);
+        }
+        let (own, mut path) = (std::fs::canonicalize(&*self.address).ok(), PathBuf::new());
+        for part in std::path::absolute(address).unwrap_or_default().components() {
+            if part == Component::ParentDir {
+                path.pop();
+            } else {
+                path.push(part);
+            }
+            path = path.canonicalize().unwrap_or(path);
+        }
+        let is_marker =
+            |entry: std::fs::DirEntry| entry.file_name().to_string_lossy().starts_with(MARKER_PREFIX);
+        let is_sink = |folder: &Path| {
+            folder.join(SUMMARIES).is_dir() && folder.join(RECORDS).is_dir()
+                || folder.read_dir().is_ok_and(|entries| entries.flatten().any(is_marker))
         };
-        let [own, other] =
-            [&*self.address, address].map(|address| resolved(address).unwrap_or(address.into()));
-        other.starts_with(own)
+        path.ancestors().any(|folder| Some(folder) == own.as_deref() || is_sink(folder))
     }
 
     pub fn address(&self) -> &str {
