@@ -287,10 +287,10 @@ async fn a_site_that_all_its_taps_leave_within_a_commit_can_be_asked_for() {
     let former = taps[0].1.clone();
     taps.iter_mut().for_each(|(_, site)| *site = "annex".into());
     let mut exporter = Exporter::new(moved.labels.clone());
-    let (before, after) = moved.records.split_at(4000);
-    before.iter().for_each(|record| exporter.push_whole(record));
+    // Every minute has records from before and after, and so lists the taps with their later site.
+    moved.records.iter().for_each(|record| exporter.push_whole(record));
     exporter.set_labels(Labels::new(taps, moved.labels.groups().clone()).into());
-    after.iter().for_each(|record| exporter.push_whole(record));
+    moved.records.iter().for_each(|record| exporter.push_whole(record));
     moved.publish(&seal("n1", vec![exporter.cut()])).await;
     let rows = moved.report(Kind::Handshakes, &options(&format!("--by site --site {former}"))).await;
     assert_eq!(rows[0]["site"], *former);
