@@ -417,3 +417,103 @@ fn an_offset_is_found_in_long_pipes_that_began_apart() {
     folder.add_pipe("b", pcap(&shifted(&during(&b, 70..999), 3 * SECOND)));
     assert_whole_records_have_both_sides(&folder.run("a b"));
 }
+
+/// The two sides of a download a millisecond for a while, on ports that [`steady`] does not use.
+fn burst(from_us: i64, connections: u16) -> (Vec<Frame>, Vec<Frame>) {
+    let one = |at: u16| download(30_000 + at, from_us + i64::from(at) * 1000, 10, 5_000);
+    split(&Vec::from_iter((0..connections).flat_map(one)))
+}
+
+fn run_sorted(a: &[&[Frame]], b: &[&[Frame]]) -> Run {
+    let files = [("a", a), ("b", b)].map(|(name, parts)| {
+        let mut frames = parts.concat();
+        frames.sort_by_key(|frame| frame.time_us);
+        (name, pcap(&frames))
+    });
+    Folder::of(&files).run("a b")
+}
+
+/// The clients' side of [`steady`], and the same from another client.
+fn unrelated() -> (Vec<Frame>, Vec<Frame>) {
+    let a = steady().0;
+    let mut b = a.clone();
+    b.iter_mut().for_each(|frame| frame.data[29] = 2);
+    (a, b)
+}
+
+#[track_caller]
+fn assert_left_alone(run: &Run) {
+    assert_eq!(run.offsets_us, [0, 0]);
+    assert!(!run.partial().contains(&true), "a record is partial");
+}
+
+#[test]
+fn what_a_failover_resends_past_another_tap_is_no_offset() {
+    let ((a, b), (acks, mut segments)) = (unrelated(), burst(100 * SECOND, 400));
+    segments.retain(|frame| frame.wire_len > 1000);
+    assert_left_alone(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]));
+}
+
+#[test]
+fn probes_that_are_repeated_past_another_tap_are_no_offset() {
+    let (a, b) = unrelated();
+    let probes = Vec::from_iter(
+        (0..4000).map(|at| download(30_000 + at, 70 * SECOND + i64::from(at) * 20_000, 0, 0).remove(0)),
+    );
+    assert_left_alone(&run_sorted(&[&a, &probes], &[&b, &shifted(&probes, -70 * SECOND)]));
+}
+
+#[test]
+fn a_burst_of_retransmissions_is_no_gap_between_taps_that_share_traffic() {
+    let ((a, b), (acks, segments)) = (steady(), burst(100 * SECOND, 3000));
+    assert_left_alone(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]));
+}
+
+#[test]
+fn a_long_queue_between_taps_in_series_is_no_gap() {
+    let a = steady().0;
+    let mut b = a.clone();
+    for frame in &mut b {
+        let queue_us = (3 * SECOND - (frame.time_us - START_US - 105 * SECOND).abs() / 12).max(0);
+        frame.time_us += 2000 + queue_us;
+        frame.data[22] -= 1;
+    }
+    assert_left_alone(&run_sorted(&[&a], &[&b]));
+}
+
+/// An open bug: see journal/bugs/clocks-compared-only-at-the-start.md.
+#[test]
+#[should_panic(expected = "a whole record is wrong")]
+fn a_clock_that_is_wrong_for_under_half_a_minute_is_a_gap() {
+    let (a, mut b) = steady();
+    b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US - 112 * SECOND).max(0) / 10);
+    assert_whole_records_have_both_sides(&run_sorted(&[&during(&a, 0..140)], &[&during(&b, 0..140)]));
+}
+
+/// Likewise.
+#[test]
+#[should_panic(expected = "a whole record is wrong")]
+fn an_offset_is_found_between_taps_that_share_traffic_only_for_a_while() {
+    let ((a, b), (acks, segments)) = (unrelated(), burst(100 * SECOND, 400));
+    let mut run = run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]);
+    run.records.retain(|record| record.client.port() >= 30_000);
+    let is_right = |record: &crosstap_record::Record| record.last_seen_us - record.first_seen_us < 2_000_000;
+    let mut whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
+    assert!(whole.all(is_right), "a whole record is wrong");
+}
+
+/// Likewise.
+#[test]
+#[should_panic(expected = "a whole record is wrong")]
+fn a_slew_between_taps_in_series_that_show_one_direction_is_a_gap() {
+    let a = steady().0;
+    let mut b = a.clone();
+    for frame in &mut b {
+        frame.time_us += 2000 - (frame.time_us - START_US - 90 * SECOND).max(0) / 12;
+        frame.data[22] -= 1;
+    }
+    let run = run_sorted(&[&during(&a, 0..140)], &[&during(&b, 0..140)]);
+    let is_right = |record: &crosstap_record::Record| record.last_seen_us - record.first_seen_us < 2_000_000;
+    let mut whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
+    assert!(whole.all(is_right), "a whole record is wrong");
+}

@@ -16,6 +16,10 @@ const QUEUE_US: i64 = 750_000;
 const LONG_STEP_US: u64 = 60_000_000;
 /// They will at either end of whole captures too, if they are packets that cannot be retransmissions, and off by over this.
 const LONGEST_QUEUE_US: u64 = 5_000_000;
+/// A disagreement lasts if it fills so many stretches in a row, each of at least this time and so many witnesses.
+const LASTING_STRETCHES: usize = 8;
+const STRETCH_US: u64 = 4_000_000;
+const STRETCH_WITNESSES: usize = 16;
 
 /// A packet at one tap and its answer or copy at the other.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,6 +27,7 @@ struct Witness {
     /// At the tap with the lower number, and at the other.
     times_us: [u64; 2],
     agrees: bool,
+    is_answer: bool,
     is_off_by_silence: bool,
     is_far_copy: bool,
 }
@@ -33,6 +38,39 @@ pub fn find(
     offsets: &[Option<Offset>],
     tolerance_us: i64,
 ) -> impl Iterator<Item = ((usize, usize), Vec<Range<u64>>)> {
+    witnesses(samples, offsets, tolerance_us)
+        .into_iter()
+        .map(|(pair, witnesses)| (pair, spans_us(&witnesses)))
+        .filter(|(_, spans_us)| !spans_us.is_empty())
+}
+
+/// The pairs of taps between which a quarter of the answers precede their questions, for over half a minute on end.
+/// A failover resends for a shorter time. Copies do not count, since a queue may delay them for any time.
+pub fn lasting(samples: &[Sample], offsets: &[Option<Offset>], tolerance_us: i64) -> Vec<(usize, usize)> {
+    let mut pairs = witnesses(samples, offsets, tolerance_us);
+    pairs.retain(|_, witnesses| lasts(witnesses));
+    pairs.into_keys().collect()
+}
+
+fn lasts(witnesses: &[Witness]) -> bool {
+    let (mut in_a_row, mut from_us, mut all, mut impossible) = (0, None, 0, 0);
+    witnesses.iter().filter(|witness| witness.is_answer).any(|witness| {
+        let now_us = witness.times_us[0];
+        (all, impossible) = (all + 1, impossible + usize::from(!witness.agrees));
+        if now_us - *from_us.get_or_insert(now_us) >= STRETCH_US && all >= STRETCH_WITNESSES {
+            in_a_row = if 4 * impossible >= all { in_a_row + 1 } else { 0 };
+            (from_us, all, impossible) = (Some(now_us), 0, 0);
+        }
+        in_a_row == LASTING_STRETCHES
+    })
+}
+
+/// For each pair of taps, in the order of time.
+fn witnesses(
+    samples: &[Sample],
+    offsets: &[Option<Offset>],
+    tolerance_us: i64,
+) -> BTreeMap<(usize, usize), Vec<Witness>> {
     let correction =
         |tap: usize| offsets[tap].as_ref().map_or((0, 0), |offset| (offset.ahead_us, offset.error_us.abs()));
     let mut pairs = BTreeMap::<_, Vec<_>>::new();
@@ -57,6 +95,7 @@ pub fn find(
             pairs.entry((from.min(to), from.max(to))).or_default().push(Witness {
                 times_us,
                 agrees: !is_impossible,
+                is_answer: second.role == Role::Answer,
                 is_off_by_silence,
                 is_far_copy: is_copy
                     && off_us > LONGEST_QUEUE_US
@@ -65,15 +104,12 @@ pub fn find(
             });
         }
     });
+    pairs.values_mut().for_each(|witnesses| witnesses.sort_unstable());
     pairs
-        .into_iter()
-        .map(|(pair, witnesses)| (pair, spans_us(witnesses)))
-        .filter(|(_, spans_us)| !spans_us.is_empty())
 }
 
 /// Each reaches from the last witness that agrees to the next.
-fn spans_us(mut witnesses: Vec<Witness>) -> Vec<Range<u64>> {
-    witnesses.sort_unstable();
+fn spans_us(witnesses: &[Witness]) -> Vec<Range<u64>> {
     let (mut spans_us, mut end) = (Vec::new(), 0);
     for run in witnesses.chunk_by(|a, b| a.agrees == b.agrees) {
         let start = end;

@@ -4,6 +4,7 @@
 //! the one upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's.
 
 mod discord;
+mod far_ties;
 mod network;
 mod pair;
 mod senders;
@@ -61,7 +62,7 @@ pub fn align<R: EarlyReader>(
     let wholes = samples.iter().any(|sample| !sample.is_whole).then(|| sample_to_ends(taps));
     if let Some(wholes) = wholes.as_ref().filter(|_| !network.is_connected()) {
         // An offset that is longer than the starts leaves them nothing in common.
-        network = network.tied_by(compare(wholes, tolerance_us));
+        network = network.tied_by(far_ties::find(&samples, wholes, tolerance_us));
     }
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
@@ -96,7 +97,7 @@ pub fn align<R: EarlyReader>(
         );
     }
     if network.conflicts().next().is_none() {
-        mark_discord(taps, &samples, wholes, &offsets, tolerance_us);
+        mark_discord(taps, &samples, wholes, &network, &offsets, tolerance_us);
     }
     (samples, early)
 }
@@ -112,6 +113,7 @@ fn mark_discord(
     taps: &mut [CapturedTap],
     samples: &[Sample],
     wholes: Option<Vec<Sample>>,
+    network: &Network,
     offsets: &[Option<Offset>],
     tolerance_us: i64,
 ) {
@@ -123,11 +125,22 @@ fn mark_discord(
     };
     let mut found = find(samples);
     let has_long_silence = |sample: &Sample| sample.longest_silence_us > margin_us(tolerance_us as u64);
-    if let Some(mut wholes) = wholes.or_else(|| taps.iter().any(ends_apart).then(|| sample_to_ends(taps)))
-        && !find(&wholes).is_empty()
+    let may_hide = wholes.is_some() && samples.iter().any(has_long_silence);
+    let may_step = may_hide || taps.iter().any(ends_apart);
+    // Without a sign of a step, a failover or a queue is the likelier cause of all but a lasting disagreement.
+    let find_in_wholes = |wholes: &[Sample]| {
+        let mut found = find(wholes);
+        if !may_step && !found.is_empty() {
+            let lasting = discord::lasting(wholes, offsets, tolerance_us);
+            found.retain(|&((a, b), _)| network.ties(a, b) && lasting.contains(&(a, b)));
+        }
+        found
+    };
+    if let Some(mut wholes) = wholes.or_else(|| may_step.then(|| sample_to_ends(taps)))
+        && !find_in_wholes(&wholes).is_empty()
     {
         wholes.par_iter_mut().zip(&*taps).for_each(|(sample, tap)| undo_steps(sample, tap));
-        found.extend(find(&wholes));
+        found.extend(find_in_wholes(&wholes));
     }
     if samples.iter().any(has_long_silence) {
         // A thinned sample may have kept nothing of the few frames before a step.

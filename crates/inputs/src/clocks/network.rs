@@ -59,9 +59,13 @@ impl Network {
 
     /// Adds those of further comparisons that are of taps which it has not tied.
     pub fn tied_by(self, mut further: BTreeMap<(usize, usize), Comparison>) -> Network {
-        further.retain(|&(a, b), _| self.clocks[a].root != self.clocks[b].root);
+        further.retain(|&(a, b), _| !self.ties(a, b));
         further.extend(self.comparisons);
         Network::new(self.clocks.len(), further, self.tolerance_us)
+    }
+
+    pub fn ties(&self, a: usize, b: usize) -> bool {
+        self.clocks[a].root == self.clocks[b].root
     }
 
     /// The taps that share traffic with `tap`.

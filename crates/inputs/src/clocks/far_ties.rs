@@ -1,0 +1,89 @@
+//! Ties taps whose starts share nothing, by the rest of their captures.
+//!
+//! What a failover resends past another tap looks like an offset too, and so do a scanner's repeated probes. So this takes
+//! more than the starts do: answers, all through the time that both captures cover.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use super::pair::{self, Comparison, Delays, QUICK_US};
+use crate::sample::Sample;
+use crate::sieve::Role;
+
+/// The common time is cut into so many parts, of at least this length. Each must show the same on its own.
+const PARTS: usize = 8;
+const MIN_PART_US: i64 = 1_000_000;
+
+/// Those comparisons of the `wholes` that can be trusted.
+pub fn find(starts: &[Sample], wholes: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
+    let mut answers = BTreeMap::<_, Vec<_>>::new();
+    super::for_each_match(wholes, |(from, first), (to, second)| {
+        if second.role == Role::Answer {
+            answers.entry((from.min(to), from.max(to))).or_default().push(Answer {
+                time_us: if from < to { first.time_us } else { second.time_us } as i64,
+                way: usize::from(from > to),
+                delay_us: second.time_us as i64 - first.time_us as i64,
+                is_prompt: second.is_prompt,
+            });
+        }
+    });
+    let [starts_us, wholes_us] = [starts, wholes].map(|samples| Vec::from_iter(samples.iter().map(span_us)));
+    let mut comparisons = super::compare(wholes, tolerance_us);
+    comparisons.retain(|&(a, b), comparison| {
+        let (Some(ahead_us), Some(answers)) = (ahead_us(*comparison), answers.get(&(a, b))) else {
+            return false;
+        };
+        let common_us = |spans_us: &[Range<i64>]| {
+            let (a, b) = (&spans_us[a], &spans_us[b]);
+            a.start.max(b.start - ahead_us)..a.end.min(b.end - ahead_us)
+        };
+        // Otherwise the taps shared nothing for a time that both starts cover, and then something changed.
+        let starts_lie_apart =
+            2 * len_us(&common_us(&starts_us)) < len_us(&starts_us[a]).min(len_us(&starts_us[b]));
+        starts_lie_apart && holds_throughout(ahead_us, answers, common_us(&wholes_us), tolerance_us)
+    });
+    comparisons
+}
+
+struct Answer {
+    /// At the tap with the lower number.
+    time_us: i64,
+    /// 0 if that tap saw the question.
+    way: usize,
+    delay_us: i64,
+    is_prompt: bool,
+}
+
+fn holds_throughout(expected_us: i64, answers: &[Answer], common_us: Range<i64>, tolerance_us: i64) -> bool {
+    let part_us = len_us(&common_us) / PARTS as i64;
+    if part_us < MIN_PART_US {
+        return false;
+    }
+    let mut parts: [[Delays; 2]; PARTS] = Default::default();
+    for answer in answers.iter().filter(|answer| common_us.contains(&answer.time_us)) {
+        let part = ((answer.time_us - common_us.start) / part_us) as usize;
+        let delays = &mut parts[part.min(PARTS - 1)][answer.way];
+        delays.all_us.push(answer.delay_us);
+        delays.prompt += usize::from(answer.is_prompt);
+    }
+    parts.into_iter().all(|delays| {
+        let found_us = pair::compare(delays, tolerance_us).and_then(ahead_us);
+        found_us.is_some_and(|found_us| (found_us - expected_us).abs() <= tolerance_us.max(QUICK_US))
+    })
+}
+
+fn ahead_us(comparison: Comparison) -> Option<i64> {
+    match comparison {
+        Comparison::Close { ahead_us, .. } | Comparison::Offset { ahead_us, .. } => Some(ahead_us),
+        Comparison::Conflict => None,
+    }
+}
+
+fn span_us(sample: &Sample) -> Range<i64> {
+    let times_us = || sample.sightings.iter().map(|sighting| sighting.time_us as i64);
+    times_us().min().unwrap_or(0)..times_us().max().unwrap_or(0)
+}
+
+fn len_us(span_us: &Range<i64>) -> i64 {
+    span_us.end - span_us.start
+}
