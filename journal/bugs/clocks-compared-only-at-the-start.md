@@ -12,6 +12,7 @@ by their own clocks begin and end together by their timestamps, whatever the err
 It takes only [lasting evidence](false-offsets-from-a-failover.md): the first form of this fix shifted sound clocks.
 
 **Cost.** One more reading of every set of several taps in which one has over 6 MiB. `analyze` of 471 MB at two taps took 1.3 s on three cores, and 0.9 s before (medians of three runs).
+In its final form, 578 MiB took 1.6 s, and 1.2 s with 0.4.0, measured the same way on a busy machine.
 Comparing only the starts and the ends would be cheaper, but would miss a clock that goes wrong and comes back.
 
 **Still open.** A long pipe is sampled only in its first 8 MiB. If that shares nothing with the other taps, or its clock goes wrong later, nothing is corrected or marked. Pipes of unrelated links look the same at the start,
