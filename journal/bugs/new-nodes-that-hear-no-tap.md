@@ -9,6 +9,9 @@
 **Fix.** A node without shards gets none while it has missed a tap for `failure-timeout` longer than any owner, unless an owner would give that tap up. Comparing the silences keeps it out
 through a tap's stall too. And a tap is given up on only if an owner is among those that ask.
 
+An independent tester of the fix found that a killed agent was then waited for 24 s, if its links to the owners were reset and only a node without shards saw a close. An owner's
+reset now counts as its vote once any node has seen a close (`a_node_without_shards_vouches_…`, seen to fail first).
+
 Taking such nodes out of the count altogether was rejected. A tap that loses its links one by one would then drive all shards to the last node that hears it.
 
 **Not covered.** They still count towards most nodes, so an owner that misses a tap beside them is not fenced, and the tap is given up on after `max-lag`. A tap that the owners

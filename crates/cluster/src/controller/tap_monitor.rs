@@ -137,10 +137,11 @@ impl TapMonitor {
             let is_unheard = lags.iter().filter(|(_, lag)| lag.silent_us > 0).count() == reports.len();
             let votes = lags.iter().filter(|(_, lag)| lag.give_up_us > 0 && (is_unheard || !lag.hung_up));
             // A dying process resets the links on which it has a message unread. One that it closed vouches for those.
-            let resets = lags.iter().filter(|(_, lag)| lag.hung_up && lag.give_up_us == 0);
-            let seconds = if votes.clone().any(|(_, lag)| lag.hung_up) { resets.count() } else { 0 };
-            let has_owners_vote = votes.clone().any(|(node, _)| owns_shards(node));
-            let has_votes = (is_most(votes.clone().count() + seconds) && (has_owners_vote || !has_owners))
+            let is_vouched = votes.clone().any(|(_, lag)| lag.hung_up);
+            let seconds = lags.iter().filter(|(_, lag)| is_vouched && lag.hung_up && lag.give_up_us == 0);
+            let backers = votes.clone().chain(seconds);
+            let has_owners_vote = backers.clone().any(|(node, _)| owns_shards(node));
+            let has_votes = (is_most(backers.count()) && (has_owners_vote || !has_owners))
                 || (owners_stay && has_owners_vote);
             let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up_us))?);
             (has_votes && before_us > cluster.taps[usize::from(tap)].given_up_us)
@@ -227,6 +228,16 @@ mod tests {
         assert_eq!(review_once([Some(OVERDUE), reset, reset]), (false, vec![]));
         assert_eq!(review_once([Some(HUNG_UP), reset, None]), (false, vec![]));
         assert_eq!(review_once([Some(HUNG_UP), reset, reset]), (true, vec![]));
+    }
+
+    #[test]
+    fn a_node_without_shards_vouches_for_the_owners_links_that_were_reset() {
+        let with_owners = |lag| {
+            let said = [(0, lag), (0, lag), (0, Some(HUNG_UP))];
+            review_with_shards(&mut TapMonitor::default(), 0, said, [1, 1, 0]).0
+        };
+        assert!(with_owners(Some(LagReport { hung_up: true, ..SILENT })));
+        assert!(!with_owners(Some(SILENT)) && !with_owners(None));
     }
 
     #[test]
