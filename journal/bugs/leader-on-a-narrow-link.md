@@ -33,7 +33,7 @@ and no election finished for 42 s. Followers now say when a write is slow, and a
 
 **A leader that had fenced itself was elected again.** Its fixer saw that in one run, with 1,787 records up to 17 s late. The old leader has the longest log. It then stayed for 19 s, probably because a
 follower that it had left over 100 entries behind did not count as able to elect another. Now every leader that hands over stays out of elections for 4 s if the others can hold one, and a voter counts for that if it
-answers (`voters_that_it_has_left_far_behind_can_elect_another_if_they_answer`). That it stays out is tested only by the long runs. If its successor dies in those 4 s, the next election can take that much longer.
+answers (`voters_that_it_has_left_far_behind_can_elect_another_if_they_answer`). `a_leader_that_has_handed_over_stays_out_…` tests that it stays out. If its successor dies in those 4 s, the next election can take that much longer.
 
 **Still open.** One of eight runs with the narrow uplink had 79 records up to 2 s late. The leader's entries took just under the 1 s, and it went only after 10 s. In the other runs the others' commits, which go through it, took
 2 to 2.7 s. That raises the age at which its own counts as stalled, four times theirs, from 5 s to about 10 s.

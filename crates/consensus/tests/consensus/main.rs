@@ -3,6 +3,7 @@
 mod disks;
 mod failover;
 mod founding;
+mod handover;
 mod harness;
 mod membership;
 mod narrow;
