@@ -12,28 +12,34 @@ the old process still led, and a later start of its host, cost 560,000 of 1.04 M
 - A peer that has heard of a tenure counts no request, answer or report of a lower one. It checks again before it answers, since the successor may have got its report meanwhile.
   The floor rests on all other voters or a quorum of them, so the earlier process is left with no majority.
 - Polls and elections pass on all tenures, so a voter that restarts or was away learns them before it can act. The quarantine runs from when the last voter first answered.
+- Every node keeps the latest tenures in `DATA/raft/tenures`, and writes them before it gives a report. It waits 0.3 s at most for that, so that a hung disk keeps no other node from starting.
 - A process that hears of a higher tenure of its own name exits.
 
 That needs no address, no `add-node` and no disk. But the process that starts last may be the unwanted one. So it leaves the name alone while another answers at the group's address, or
-if the group has left an address that its log still shows (`boot/claim.rs`). Where those two miss, the wrong process runs, and nothing is lost.
+if the group has left an address that its log still shows and the other voters can commit (`boot/claim.rs`). Where those two miss, the wrong process runs, and nothing is lost.
 
-The number is the highest of the clock, the peers' latest plus one, and `DATA/raft/tenure` plus one.
+The number is the clock, or the latest known plus one if that is higher.
 
 **Failed attempts.**
 - 0.4.0 had each call name the address that it meant. Its first form refused a mistyped address the very vote that would correct it. Its second missed a process that had taken the
   entry with the new address, one on an empty disk, and every voter that had not heard of the move. It is gone.
+- At first the peers' tenures were only in memory. An independent tester of the fix restarted the other nodes while the successor was paused, and the old process voted again. A cut then lost
+  60,000 to 177,000 acknowledged packets.
+- At first a process that had once found its address left stood aside until `add-node`. The same tester moved a voter back and restarted another, which needed its report. So there was no leader for `add-node`.
 - Taking a voter out of the group before it may move was not built. It needs a leader, which a cluster that has moved while off lacks, as does one of two voters. And it does nothing
   against a twin that is started without `add-node`.
 
-**Not covered.**
-- Two copies of the only voter that reach no common node. Each is a quorum.
-- A process that has not taken the name yet answers a booting voter's questions. If it is an old host, its disk counts as one that was rolled back.
-- If the clock has gone back, the disk is lost and all voters have restarted, a new process can get a lower number than one that hung through all that, or that a learner remembers.
+**Not covered.** Each of the first three has a test in `tests/consensus/twins.rs` that is expected to fail.
+- Two copies of the only voter that reach no common node. Each is a quorum, and sees just what it would if the other were dead (`only_one_of_two_copies_…`).
+- A process that has not taken the name yet answers a booting voter's questions. If it is an old host, its disk counts as one that was rolled back. With one lost disk beside it, a commit
+  can be lost (`an_old_host_does_not_answer_for_its_silent_successor_…`). Refusing every such answer would stop a cluster whose voter has moved back.
+- If all other running nodes lose the file, or crash before a slow disk has written it, while the successor is silent, the old process counts again (`…_though_all_others_lose_their_tenures`).
+- If the clock has gone back and all voters have lost the file, a new process can get a lower number than one that hung through all that, or that a learner remembers.
   It then exits once. The hung one is as a virtual machine that was rolled back with its memory.
 - The model check has one process for each voter. The argument above is reasoned and tested, not modelled.
 
 **Cost.** A start takes a second round of questions and a call to the node's own address: up to 1.5 s if that is dropped, and 3 s after a move from a host that is silent. Each heartbeat
-carries two tenures. The wire changes, and the log does not. A node that is restarted with its former address stays out until `add-node`, even if the new one is another name for it.
+carries two tenures, and each start costs every node a small write. Voters that restart wait for a silent successor, as for any silent voter. The wire changes, and the log does not. A node that is restarted with its former address stays out until `add-node` or until the others need it, even if the new one is another name for it.
 
-**Tests.** The four in `tests/consensus/twins.rs` were seen to fail first. `nor_does_a_replaced_voter_that_knew_of_the_new_address` was an expected failure, and passed unchanged. It
+**Tests.** The six others in `tests/consensus/twins.rs` were seen to fail first. `nor_does_a_replaced_voter_that_knew_of_the_new_address` was an expected failure, and passed unchanged. It
 now tries one commit, like its sibling, since twelve that fail take a minute. The tester's history kept all 5,025 records, none late.

@@ -11,10 +11,10 @@ use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::boot::{Boot, Founding, LastTenure, VoteGate};
+use crate::boot::{Boot, Founding, VoteGate};
 use crate::machine::StateMachine;
 use crate::rpc::{Dialer, Network};
-use crate::store::Store;
+use crate::store::{Store, TenureFile};
 use crate::types::{Name, Raft};
 use crate::{Error, Machine, Peer, Readiness, membership};
 
@@ -36,7 +36,7 @@ pub struct Local<M: Machine> {
     pub store: Store,
     pub dialer: Arc<Dialer>,
     pub gate: VoteGate,
-    pub last_tenure: LastTenure,
+    pub tenure_file: TenureFile,
     pub founding: Founding,
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
@@ -53,14 +53,16 @@ impl<M: Machine> Local<M> {
         tls: Tls,
         seeds: Vec<Peer>,
         founding: Founding,
-        last_tenure: LastTenure,
+        tenure_file: TenureFile,
     ) -> Self {
+        let dialer = Arc::new(Dialer::new(&name, tls, store.clone(), seeds));
+        dialer.seats.learn(&tenure_file.stored());
         Self {
-            dialer: Arc::new(Dialer::new(&name, tls, store.clone(), seeds)),
+            dialer,
             name,
             store,
             gate: VoteGate::default(),
-            last_tenure,
+            tenure_file,
             founding,
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
@@ -91,7 +93,17 @@ pub struct Driver<M: Machine> {
 
 impl<M: Machine> Driver<M> {
     /// Returns why the replica ended, once its directory is free.
-    pub async fn run(self, mut stop: watch::Receiver<()>) -> Error {
+    pub async fn run(self, stop: watch::Receiver<()>) -> Error {
+        let local = self.local.clone();
+        let end = tokio::select! {
+            never = local.tenure_file.keep(&local.dialer.seats) => match never {},
+            end = self.live_and_leave(stop) => end,
+        };
+        local.store.close().await;
+        end
+    }
+
+    async fn live_and_leave(self, mut stop: watch::Receiver<()>) -> Error {
         let local = self.local.clone();
         let mut failure = local.failure.subscribe();
         let (end, orderly) = tokio::select! {
@@ -110,7 +122,7 @@ impl<M: Machine> Driver<M> {
             raft.shutdown().await.ok();
         }
         publish(&local.leader, None);
-        local.store.close().await;
+        local.tenure_file.flush(&local.dialer.seats).await;
         end
     }
 

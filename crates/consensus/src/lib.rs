@@ -24,12 +24,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use crate::boot::Founding;
-use crate::boot::LastTenure;
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
 pub use crate::rpc::RaftMessages;
-use crate::store::Store;
+use crate::store::{Store, TenureFile};
 
 /// The replicated state. It and its commands are stored and sent in the postcard format.
 ///
@@ -124,14 +123,13 @@ impl<M: Machine> Consensus<M> {
     /// Loads the log and starts the replica, without waiting for any peer.
     pub async fn start(options: Options<M>) -> Result<Self, Error> {
         let Options { dir, name, tls, seeds, genesis, founding, force_vote } = options;
-        let last_tenure = LastTenure(dir.join("tenure"));
         let load = tokio::task::spawn_blocking(move || {
             let store = Store::open(&dir)?;
             let machine = StateMachine::restore(store.clone(), genesis)?;
-            std::io::Result::Ok((store, machine))
+            std::io::Result::Ok((store, machine, TenureFile::open(&dir)))
         });
-        let (store, machine) = load.await.map_err(Error::failed)?.map_err(Error::failed)?;
-        let local = Arc::new(Local::new(name.as_str().into(), store, tls, seeds, founding, last_tenure));
+        let (store, machine, tenure_file) = load.await.map_err(Error::failed)?.map_err(Error::failed)?;
+        let local = Arc::new(Local::new(name.as_str().into(), store, tls, seeds, founding, tenure_file));
         let state = machine.subscribe();
         let (stop, stopped) = watch::channel(());
         let (ended, end) = watch::channel(None);

@@ -15,7 +15,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::storage::RaftStateMachine;
 
-pub use self::claim::LastTenure;
 pub use self::founding::Founding;
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
@@ -102,8 +101,6 @@ pub struct Boot<'a, M: Machine> {
     began: Instant,
     /// The voters that have answered since this process took its seat, and when the last of them first did.
     told: (BTreeSet<Name>, Instant),
-    /// The group has left this process's address.
-    is_replaced: bool,
     rounds: usize,
     /// The peers that spoke another version of the protocol when they were last asked.
     other_release: BTreeSet<Name>,
@@ -115,16 +112,7 @@ impl<'a, M: Machine> Boot<'a, M> {
     pub fn new(local: &'a Local<M>, force_vote: bool) -> Self {
         let (began, other_release) = (Instant::now(), BTreeSet::new());
         let told = (BTreeSet::new(), began);
-        Self {
-            local,
-            force_vote,
-            began,
-            told,
-            is_replaced: false,
-            rounds: 0,
-            other_release,
-            can_be_succeeded: false,
-        }
+        Self { local, force_vote, began, told, rounds: 0, other_release, can_be_succeeded: false }
     }
 
     /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
@@ -179,15 +167,14 @@ impl<'a, M: Machine> Boot<'a, M> {
     /// hear the group cannot know whether it is wanted.
     async fn claim(&mut self, poll: &Poll, obstacle: Option<String>) -> Option<Readiness> {
         let local = self.local;
-        let replacement = claim::replacement(local, poll, self.is_replaced);
-        self.is_replaced |= replacement.is_some();
+        let replacement = claim::replacement(local, poll).await;
         if let Some(standing) = replacement.map(Readiness::Aside).or(obstacle.map(Readiness::Waiting)) {
             return Some(standing);
         }
         if let Some(reason) = claim::incumbent(local, poll).await {
             return Some(Readiness::Aside(reason));
         }
-        local.last_tenure.take_seat(local).await;
+        claim::take_seat(local);
         local.set_standing(Readiness::Waiting("the node has only just started".into()));
         self.told = (BTreeSet::new(), Instant::now());
         None

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 pub use self::dialer::Dialer;
 pub use self::network::Network;
 use self::seat::Word;
-pub use self::seat::{Seats, Tenure};
+pub use self::seat::{Seats, Tenure, Tenures};
 pub use self::server::serve;
 use crate::boot::Report;
 use crate::types::{Address, ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};

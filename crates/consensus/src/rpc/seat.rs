@@ -19,12 +19,15 @@ pub struct Tenure {
     nonce: u64,
 }
 
+/// The latest of each name.
+pub type Tenures = BTreeMap<Name, Tenure>;
+
 /// What every request and answer says of seats.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Word {
     /// The sender's, once it has taken its seat.
     pub own: Option<Tenure>,
-    latest: BTreeMap<Name, Tenure>,
+    latest: Tenures,
 }
 
 pub struct Seats {
@@ -63,7 +66,26 @@ impl Seats {
     }
 
     pub fn hear(&self, word: &Word) {
-        word.latest.iter().for_each(|(name, tenure)| self.note(name, *tenure));
+        self.learn(&word.latest);
+    }
+
+    pub fn learn(&self, tenures: &Tenures) {
+        tenures.iter().for_each(|(name, tenure)| self.note(name, *tenure));
+    }
+
+    pub fn latest(&self) -> Tenures {
+        self.known.borrow().latest.clone()
+    }
+
+    /// The latest tenures, as soon as they are not these.
+    pub async fn other_than(&self, tenures: &Tenures) -> Tenures {
+        let mut changes = self.known.subscribe();
+        changes
+            .wait_for(|known| known.latest != *tenures)
+            .await
+            .expect("the sender is borrowed")
+            .latest
+            .clone()
     }
 
     fn note(&self, name: &Name, tenure: Tenure) {

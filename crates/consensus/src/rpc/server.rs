@@ -64,7 +64,11 @@ async fn answer_if_seated<M: Machine>(
 async fn answer<M: Machine>(local: &Local<M>, request: Request) -> Answer {
     let raft = local.raft.get().ok_or("is still starting");
     Ok(match request {
-        Request::Report => Response::Report(Box::new(boot::report(local))),
+        Request::Report => {
+            // The caller's floor takes it that this node will never count the process before, even after a restart.
+            local.tenure_file.flush(&local.dialer.seats).await;
+            Response::Report(Box::new(boot::report(local)))
+        }
         Request::Append(request) => {
             let raft = raft?;
             check_history(

@@ -72,7 +72,7 @@ fn upgrade(image: &mut Image) {
     }
 }
 
-fn frame(body: &[u8]) -> io::Result<Vec<u8>> {
+pub fn frame(body: &[u8]) -> io::Result<Vec<u8>> {
     let length = u32::try_from(body.len()).map_err(io::Error::other)?;
     let mut frame = Vec::with_capacity(HEADER_BYTES + body.len());
     frame.extend(length.to_le_bytes());
@@ -83,7 +83,7 @@ fn frame(body: &[u8]) -> io::Result<Vec<u8>> {
 }
 
 /// The body of the sound frame that `bytes` starts with, and what follows it.
-fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+pub fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
     let [length, body_crc, header_crc] = [0, 1, 2].map(|word| u32::from_le_bytes(header.as_chunks().0[word]));
     let (body, rest) = rest.split_at_checked(length as usize)?;

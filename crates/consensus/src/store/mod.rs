@@ -6,6 +6,7 @@
 mod disk;
 mod format;
 mod image;
+mod tenures;
 #[cfg(test)]
 mod tests;
 
@@ -23,6 +24,7 @@ use tokio::sync::{oneshot, watch};
 
 use self::disk::{Disk, Job, LONGEST_WRITE};
 pub use self::image::{Image, Record};
+pub use self::tenures::TenureFile;
 use crate::types::{Entry, LogId, Types, Vote};
 
 /// One replication request takes entries until their commands pass this size.

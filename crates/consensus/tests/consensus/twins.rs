@@ -1,5 +1,7 @@
 //! Two processes under one voter's name.
 
+use std::fs;
+
 use crosstap_consensus::{Peer, Readiness};
 
 use crate::harness::{Cluster, Command, wait_until};
@@ -87,8 +89,8 @@ fn the_old_host_does_not_displace_its_successor_whatever_its_disk_holds() {
     cluster.converge([0, twin]);
 }
 
-#[test]
-fn a_voter_moves_back_to_an_address_that_it_had() {
+/// Node 2 is off, and a successor runs at another address. Gives the successor, and the file from before.
+fn with_successor() -> (Cluster, usize, Vec<Peer>) {
     let mut cluster = Cluster::running(3, 0);
     let old_seeds = cluster.seeds.clone();
     let (twin, seeds) = with_twin(&mut cluster, 2);
@@ -96,10 +98,101 @@ fn a_voter_moves_back_to_an_address_that_it_had() {
     cluster.commit(0, Command::SetPeers(seeds.clone()));
     start_with_file(&mut cluster, twin, &seeds);
     cluster.converge([0, 1, twin]);
+    (cluster, twin, old_seeds)
+}
+
+#[test]
+fn a_voter_moves_back_to_an_address_that_it_had() {
+    let (mut cluster, twin, old_seeds) = with_successor();
     cluster.kill([twin]);
     start_with_file(&mut cluster, 2, &old_seeds);
     assert_stands_aside(&cluster, 2, "has moved");
     cluster.commit(0, Command::SetPeers(old_seeds));
     cluster.add(2);
     cluster.converge(0..3);
+}
+
+#[test]
+fn a_voter_that_moves_back_stands_aside_only_while_the_others_can_do_without_it() {
+    let (mut cluster, twin, old_seeds) = with_successor();
+    cluster.kill([twin]);
+    start_with_file(&mut cluster, 2, &old_seeds);
+    assert_stands_aside(&cluster, 2, "has moved");
+    cluster.kill([0]);
+    cluster.start([0]);
+    cluster.commit(1, Command::SetPeers(old_seeds));
+    cluster.converge(0..3);
+}
+
+/// Node 2 hangs and is replaced. Then the successor falls silent, the others restart, and node 2 wakes.
+fn wake_after_the_others_restart(meanwhile: impl Fn(&Cluster, usize)) {
+    let mut cluster = Cluster::running(3, 0);
+    let (twin, seeds) = with_twin(&mut cluster, 2);
+    // So that no news waits for it on an old link.
+    cluster.isolate(&[2]);
+    wait_until("it hears nobody", || cluster.leader_seen_by(2).is_none());
+    let hang = cluster.pause(2);
+    cluster.heal();
+    cluster.commit(0, Command::SetPeers(seeds.clone()));
+    let files = |cluster: &Cluster| [0, 1].map(|node| fs::read(cluster.dir(node).join("tenures")).ok());
+    let before = files(&cluster);
+    start_with_file(&mut cluster, twin, &seeds);
+    cluster.converge([0, 1, twin]);
+    wait_until("even slow disks have the news", || {
+        files(&cluster).iter().zip(&before).all(|(now, then)| now != then)
+    });
+    cluster.kill([twin, 0, 1]);
+    (0..2).for_each(|node| meanwhile(&cluster, node));
+    cluster.start(0..2);
+    drop(hang);
+    let old = cluster.node(2);
+    let ousted = cluster.spawn(2, async move { old.failed().await });
+    let has_floor = || (0..2).any(|node| cluster.readiness(node).obstacle().is_none());
+    wait_until("it is ousted or counted", || ousted.is_finished() || has_floor());
+    assert!(!has_floor(), "the old process is counted");
+    assert_ousted(&cluster, 2);
+    cluster.start([twin]);
+    cluster.converge([0, 1, twin]);
+}
+
+#[test]
+fn a_replaced_process_stays_out_though_all_others_restart_while_its_successor_is_silent() {
+    wake_after_the_others_restart(|_, _| {});
+}
+
+/// An open bug, as are the next two: see journal/bugs/replaced-voter-still-votes.md.
+#[test]
+#[should_panic(expected = "the old process is counted")]
+fn a_replaced_process_stays_out_though_all_others_lose_their_tenures() {
+    wake_after_the_others_restart(|cluster, node| _ = fs::remove_file(cluster.dir(node).join("tenures")));
+}
+
+#[test]
+#[should_panic(expected = "the old host's disk is taken for the voter's")]
+fn an_old_host_does_not_answer_for_its_silent_successor_to_a_voter_that_has_lost_its_disk() {
+    let (mut cluster, twin, old_seeds) = with_successor();
+    cluster.kill([1]);
+    cluster.add(0);
+    cluster.kill([0, twin]);
+    cluster.wipe(0);
+    cluster.seeds = old_seeds;
+    cluster.start(0..3);
+    let is_held_back = || cluster.readiness(1).obstacle().is_some_and(|why| why.contains("disks"));
+    wait_until("it has decided", || cluster.readiness(1) == Readiness::Ready || is_held_back());
+    let is_whole = cluster.state(1).numbers.is_superset(&cluster.confirmed);
+    assert!(is_whole || is_held_back(), "the old host's disk is taken for the voter's");
+}
+
+#[test]
+#[should_panic(expected = "both copies commit")]
+fn only_one_of_two_copies_of_the_only_voter_commits() {
+    let mut cluster = Cluster::running(1, 0);
+    let (twin, seeds) = with_twin(&mut cluster, 0);
+    cluster.cut([(0, 0), (0, twin)]);
+    fs::create_dir(cluster.dir(twin)).unwrap();
+    fs::copy(cluster.log_file(0), cluster.log_file(twin)).unwrap();
+    start_with_file(&mut cluster, twin, &seeds);
+    cluster.add(twin);
+    cluster.add(0);
+    assert!(cluster.state(0).numbers.is_superset(&cluster.confirmed), "both copies commit");
 }
