@@ -12,11 +12,15 @@ through a tap's stall too. And a tap is given up on only if an owner is among th
 An independent tester of the fix found that a killed agent was then waited for 24 s, if its links to the owners were reset and only a node without shards saw a close. An owner's
 reset now counts as its vote once any node has seen a close (`a_node_without_shards_vouches_…`, seen to fail first).
 
+The same tester restarted all nodes. No silence shows in the first moments, or while the owners miss the taps too, so the new nodes got shards after all, and about 60,000 packets were refused.
+Now a node reports whether its process has yet to hear a live tap that the cluster waits for. If so it gets no first shard while any owner is left (`a_node_that_has_yet_to_hear_the_taps_…`, seen
+to fail first). The wire changes.
+
 Taking such nodes out of the count altogether was rejected. A tap that loses its links one by one would then drive all shards to the last node that hears it.
 
 **Not covered.** They still count towards most nodes, so an owner that misses a tap beside them is not fenced, and the tap is given up on after `max-lag`. A tap that the owners
 have given up on keeps nobody from having shards.
 
-**Cost.** A node that returns waits for its shards until the taps have reached it, also if most nodes return with it.
+**Cost.** A node that returns waits for its shards until the taps have reached it, also if most nodes return with it. If a tap is away, it waits until that is given up on.
 
 **Test.** `nodes_without_shards_get_none_and_give_up_on_no_tap_…` in `crates/cluster` was seen to fail first.

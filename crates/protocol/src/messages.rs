@@ -217,6 +217,8 @@ pub struct Report {
     /// How far its slowest live tap holds it behind its typical one.
     pub held_us: u64,
     pub lags: Vec<LagReport>,
+    /// Whether this process has yet to hear some live tap that the cluster waits for.
+    pub awaits_taps: bool,
     /// Its shards that it cannot load, in order. That may be its own fault.
     pub unreadable_shards: Vec<ShardId>,
     /// Those of them whose deltas it has, intact, but cannot decode.

@@ -309,3 +309,31 @@ fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
     assert_eq!(Vec::from_iter(outcome.fenced.keys()), [&4]);
     assert_eq!(outcome.fenced[&4], 22, "it kept its shards for 2 s longer");
 }
+
+#[test]
+fn a_node_that_has_yet_to_hear_the_taps_gets_no_shards_unless_no_owner_is_left() {
+    // Nodes 3 and 4 own the six shards. The voters have none, and no node can tell yet that a tap is silent.
+    let gets_shards = |awaits_taps, running: usize| {
+        let mut cluster = cluster("abcde");
+        cluster.taps = ClusterState::sample(&[0]).taps;
+        let shard =
+            |at: u16| crate::state::Shard { owner: Some(NodeId(3 + at % 2)), ..Default::default() }.into();
+        (cluster.layout.shards, cluster.shards) = (6, (0..6).map(shard).collect());
+        let mut controller = Controller::new(&tuning());
+        controller.voters = NodeId::all().take(3).collect();
+        (1..40).any(|beat| {
+            let now = SteadyTime::from_micros(beat * HEARTBEAT_US);
+            for node in NodeId::all().take(running) {
+                let shards = if node.0 < 3 { 0 } else { 3 };
+                let report = Report { epoch: Some(0), shards, awaits_taps, ..Report::default() };
+                controller.handle_report(node, report, now);
+            }
+            controller.tick(&cluster, true, now).iter().any(|command| {
+                let Command::Place { shards, .. } = command else { return false };
+                shards.iter().any(|p| p.moving_to.or(p.owner).is_some_and(|node| node.0 < 3))
+            })
+        })
+    };
+    assert_eq!([5, 4, 3].map(|running| gets_shards(false, running)), [true; 3]);
+    assert_eq!([5, 4, 3].map(|running| gets_shards(true, running)), [false, false, true]);
+}

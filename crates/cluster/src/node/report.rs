@@ -35,6 +35,7 @@ impl Node {
             hears: self.controller.heard_nodes(now),
             held_us: reaches_us.map_or(0, |(typical_us, passed_us)| typical_us.saturating_sub(passed_us)),
             lags,
+            awaits_taps: self.lags.awaits_taps(&cx.cluster),
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),
             undecodable_shards: self.shards.undecodable().collect(),
             inventory: self.epoch.map(|_| self.copies.inventory(cx)),

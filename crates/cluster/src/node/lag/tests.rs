@@ -550,3 +550,20 @@ fn a_lag_that_a_long_outage_left_in_the_commits_dates_no_retirement_back() {
     let time_us = node.lags.capture_time_us(&node.cluster, node.now, wall_us);
     assert_eq!(time_us, Some(wall_us), "a retirement would be dated back");
 }
+
+#[test]
+fn a_new_process_awaits_each_tap_until_it_has_heard_it_or_the_cluster_goes_on_without_it() {
+    for is_heard in [true, false] {
+        let mut listener = Listener::new();
+        listener.listen(5, None);
+        assert!(!listener.lags.awaits_taps(&listener.cluster), "it has only stalled");
+        listener.restart();
+        listener.listen(5, None);
+        assert!(listener.lags.awaits_taps(&listener.cluster));
+        if !is_heard {
+            listener.give_up();
+        }
+        listener.listen(1, is_heard.then_some(0));
+        assert!(!listener.lags.awaits_taps(&listener.cluster));
+    }
+}
