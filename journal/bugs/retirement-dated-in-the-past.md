@@ -1,35 +1,40 @@
-# A tap could be retired as of a time before its order
+# A tap could be retired as of a time long past
 
-Suspected by an independent tester of the operator's tools, and reproduced by its fixer. Testers of the fixes found what those had left.
+Suspected by an independent tester of the operator's tools, and reproduced by its fixer.
 
 ## How it showed
 With a `max-lag` of 10 minutes and a `resume-window` of 5 s, an agent was frozen, and its tap retired 32 s later. Connections that began up to
-17 s before the order were whole without that tap. With all agents paused and the node restarted, the retirement was dated 102 s back.
+17 s before the order were whole without that tap. With the default window it takes a stall of minutes.
 
 ## Cause
-A retirement holds from the committed position. That always trails by a batch or two, and stands still while the cluster waits for a tap.
+A retirement holds from the committed position, which stands still while the cluster waits for a tap, or is stalled.
 
 ## Fix
-The leader keeps the order until the position has passed the time at which it was given (`node/retirement.rs`). A sound tap's packets are counted until then.
-A silent one is given up on, which marks that time. For a tap that has broken off, every shard must have got there, since each ceases to miss it from where it stands.
+The leader refuses to retire a live tap while the position trails the live taps by over a minute. Lowering `max-lag` first gives the tap up, which
+marks that time as a gap. A date in the order would be exact, but changes a stored command.
 
-The order's time is the clock's, unless the taps replay old traffic. A node that has heard no tap since its start knows that from the lag that its shards were committed with.
-Its idea of the present then lacks the time for which it was down, so the order also moves on the taps that are given up on already. Or no tap could be retired once all were gone.
+The first try at reproducing it killed the agent, and showed nothing: an agent that closes its links is not waited for.
 
-## Failed attempts
-- 0.4.0 refused the order if the position trailed by over a minute. That left the minute, and measured it by a present that a restart had set back.
-- A date in the order would need no wait, but changes a stored command, and would refuse the sound tap's last seconds.
-- The first form of the wait trusted the node's running least lag. That grows while the cluster goes on without hearing a tap (seed 1720034), so the lag as it was loaded is kept.
-- It also waited for good in a cluster that had never committed and whose agents were all dead (seed 1000085).
+## Cost, and what is left
+No live tap can be retired during a long stall. A retirement still holds from up to a minute before its order, so the run above ends as it did.
 
-## Cost
-`retire-tap` takes about as long as the commits trail, usually 2 to 4 s. It is refused if they trail by over 40 s, or have not arrived after 45 s.
-If it runs out of time, a silent tap has been given up on although it is not retired. No format changed.
+## Test
+`waiting::a_tap_is_not_retired_as_of_a_time_long_past` in the simulator.
 
-If no tap has been heard since the leader started, the order goes by the nodes' clocks. A lone node whose clock is then far ahead takes the cluster's time there, which `reset-time` undoes.
-Traffic that is under an hour old then passes for new. And after two restarts with over an hour of outage between commits, new traffic passes for old, so the order can still be dated back by that outage.
-`a_lag_that_a_long_outage_left_in_the_commits_dates_no_retirement_back` shows that, and is expected to fail.
+**A tester of the fixes** paused all agents for 100 s, so that no watermark showed the lag, and the retirement was dated 102 s back. The lag is now
+also measured against the present, which runs on without them.
 
-## Tests
-In the simulator's `waiting.rs`: `a_retirement_holds_from_its_order_…`, which failed before, `a_retirement_waits_for_the_commits_to_reach_its_order` and
-`a_retirement_is_not_dated_back_by_a_restart_while_no_tap_is_heard`. The simulated operator now fails any seed in which a retirement holds from before its order.
+**Still open.** If the node has also restarted meanwhile, it knows no present, and takes the order
+(`a_retirement_is_not_dated_back_by_a_restart_…`). And a retirement holds from up to a minute before
+its order: `a_retirement_holds_from_its_order_though_the_cluster_trails_by_under_a_minute` is expected to fail.
+
+## A fix that was undone
+In 51273c4 the leader kept the order until the commits had reached its time, and gave up on silent taps to get there. Both tests passed. An independent
+tester of that fix then showed on real processes that it lost packets in three ways, which is worse than the bug:
+
+- It gave up, without a vote, on other taps that only the leader did not hear. About 16,700 packets were refused.
+- An order that was refused in the end had still given its tap up, within `max-lag`.
+- It had to guess the order's capture time. After a live replay of older traffic it moved the cluster's time to the wall clock for good.
+
+The command also hung for a minute if the leader did, and Ctrl-C did not withdraw it. What is left to try is a date in the order, taken from the taps'
+watermarks, with a gap up to it. That needs a new stored command, and would not help after a restart with no tap heard.

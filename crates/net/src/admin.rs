@@ -128,8 +128,6 @@ impl AdminClient {
 
     /// Returns once the change is committed. However often it has to be sent, it takes effect at most once.
     pub async fn change(&self, change: Admin) -> anyhow::Result<()> {
-        let wait_us = if let Admin::RetireTap(_) = change { crosstap_timing::RETIREMENT_WAIT_US } else { 0 };
-        let limit = CHANGE_TIMEOUT + Duration::from_micros(wait_us);
         let (id, mut deadline, mut sequence) = (rand::random(), Instant::now() + CHANGE_TIMEOUT, None);
         loop {
             let request = sequence.map_or(AdminRequest::NextSequence, |sequence| {
@@ -137,7 +135,7 @@ impl AdminClient {
             });
             let reply = match self.status().await {
                 Ok(status) => match status.leading_node() {
-                    Some(leader) => self.ask(&leader.name, &leader.address, &request, limit).await,
+                    Some(leader) => self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await,
                     None => Ok(AdminReply::Unavailable("there is no leader".into())),
                 },
                 Err(error) if sequence.is_none() => return Err(error),
@@ -146,7 +144,7 @@ impl AdminClient {
             let reason = match reply {
                 Ok(AdminReply::NextSequence(next_sequence))
                 | Ok(AdminReply::Decided(AdminOutcome::Overtaken { next_sequence })) => {
-                    (sequence, deadline) = (Some(next_sequence), Instant::now() + limit);
+                    (sequence, deadline) = (Some(next_sequence), Instant::now() + CHANGE_TIMEOUT);
                     continue;
                 }
                 Ok(AdminReply::Decided(AdminOutcome::Done)) => return Ok(()),

@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use crosstap_cluster::node::{Node, Retirement};
+use crosstap_cluster::node::Node;
 use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Readiness};
 use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
-use crosstap_timing::{HEARTBEAT_US, RETIREMENT_WAIT_US};
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::handle::Handle;
 use crate::replica::Replica;
@@ -71,8 +70,9 @@ async fn make_change(
         change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) => {
             node.ask_afresh(move |node, since| node.risk_of(&change, since)).await
         }
-        change @ Admin::DrainNode(_) => node.ask(move |node| node.risk_of(&change, node.now())).await,
-        Admin::RetireTap(name) if outcome().is_none() => await_retirement(&name, node, consensus).await,
+        change @ (Admin::RetireTap(_) | Admin::DrainNode(_)) => {
+            node.ask(move |node| node.risk_of(&change, node.now())).await
+        }
         _ => Some(None),
     };
     match risk {
@@ -105,35 +105,6 @@ async fn await_release(
     _ = voters.wait_for(|voters| !voters.iter().any(|voter| voter == name)).await;
     // A voter that starts needs the last leader's answer.
     _ = leader.wait_for(|leader| leader.as_ref().is_some_and(|leader| leader != name)).await;
-}
-
-/// Returns once the tap may be retired, or with the reason why it must not be. `None` if the node is stopping.
-async fn await_retirement(
-    name: &str,
-    node: &Handle,
-    consensus: &Consensus<Replica>,
-) -> Option<Option<String>> {
-    let ordered_at = node.ask(Node::now).await?;
-    loop {
-        let tap = name.to_owned();
-        let review = move |node: &Node| {
-            let (now, retirement) = (node.now(), node.retirement(&tap, ordered_at));
-            (now, retirement, node.risk_of(&Admin::RetireTap(tap), now))
-        };
-        match node.ask(review).await? {
-            (_, Retirement::Ready, _) => return Some(None),
-            (_, _, Some(risk)) => return Some(Some(risk)),
-            (now, ..) if now - ordered_at > RETIREMENT_WAIT_US => {
-                return Some(Some(Retirement::refusal(name, "has not got as far as this order")));
-            }
-            // If it is lost, the next review asks for it again.
-            (_, Retirement::Waits(Some(command)), _) => {
-                _ = consensus.propose(StoredCommand::V2(*command)).await
-            }
-            (_, Retirement::Waits(None), _) => {}
-        }
-        sleep(Duration::from_micros(HEARTBEAT_US)).await;
-    }
 }
 
 #[cfg(test)]

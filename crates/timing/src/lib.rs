@@ -78,9 +78,6 @@ pub const STORE_WAIT_US: u64 = SECOND;
 /// How long `status` waits for one node, and `admin` for its change.
 pub const STATUS_TIMEOUT_US: u64 = 3 * SECOND;
 pub const CHANGE_TIMEOUT_US: u64 = 15 * SECOND;
-/// Retiring a tap waits for the commits to reach its order, unless they trail by more than this.
-pub const RETIREMENT_BEHIND_US: u64 = 40 * SECOND;
-pub const RETIREMENT_WAIT_US: u64 = RETIREMENT_BEHIND_US + 5 * SECOND;
 
 const _: () = {
     assert!(

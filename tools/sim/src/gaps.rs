@@ -129,12 +129,7 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
         Kind::TapDies | Kind::AllTapsDie | Kind::TapEndsAndDies => u64::MAX / 2,
         // No new agent starts once the other traffic has ended.
         Kind::TapBreaks if fault.at_us + fault.for_us > 80 * SECOND => u64::MAX / 2,
-        Kind::TapBreaks | Kind::TapAdded => fault.for_us + 8 * SECOND,
-        // It is added again only once its retirement has been taken.
-        Kind::TapRetired => {
-            let waited_us = world.retired_us.get(&fault.tap).map_or(0, |us| us.saturating_sub(fault.at_us));
-            fault.for_us.max(waited_us) + 8 * SECOND
-        }
+        Kind::TapBreaks | Kind::TapRetired | Kind::TapAdded => fault.for_us + 8 * SECOND,
         // A tap on a narrow link falls behind by half of the time that passes.
         Kind::TapNarrow
             if scenario.is_live(fault.tap) && fault.for_us / 2 + 2 * SECOND > world.shortest_max_lag_us() =>
@@ -149,8 +144,7 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
     }
     let (at_us, step_us) = (world.capture_time_us(fault.at_us), scenario.layout.step_us);
     let slack_us = step_us + step_us.min(SECOND / 4);
-    let earlier_us = if fault.kind == Kind::TapRetired { 0 } else { UNCOMMITTED_US };
-    Some(at_us - earlier_us - slack_us..at_us + after_us + slack_us)
+    Some(at_us - UNCOMMITTED_US - slack_us..at_us + after_us + slack_us)
 }
 
 /// A dropped slice leaves a gap that reaches to the next slice of its shard.

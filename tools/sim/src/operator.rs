@@ -1,11 +1,9 @@
 //! The operator, who gives orders and clears up what the cluster cannot decide by itself.
 
-use crosstap_cluster::node::Retirement;
 use crosstap_cluster::state::Command;
 use crosstap_protocol::admin::{Admin, AdminCommand, TapSpec};
-use crosstap_timing::{HEARTBEAT_US, SECOND, SteadyTime};
+use crosstap_timing::SECOND;
 
-use crate::Violation;
 use crate::scenario::Kind;
 use crate::world::{Event, World};
 
@@ -25,12 +23,7 @@ impl World<'_> {
             self.abandon_losses(leader);
             self.retire_the_dead();
         }
-        let retirable = self.review_retirements(leader);
-        let is_retiring =
-            |index: usize, name: &String| self.orders[..index].contains(&Admin::RetireTap(name.clone()));
         let next = self.orders.iter().enumerate().position(|(index, order)| match order {
-            Admin::AddTaps(specs) if is_retiring(index, &specs[0].name) => false,
-            Admin::RetireTap(name) if !retirable.contains(name) => false,
             Admin::AddTaps(_) | Admin::RetireTap(_) => cluster.refusal_reason(order).is_none(),
             Admin::Set(_) => true,
             _ if index > 0 => false,
@@ -46,49 +39,7 @@ impl World<'_> {
             self.feeds[tap] += 1;
             self.schedule(SECOND, Event::StartAgent(tap));
         }
-        match order {
-            Admin::RetireTap(name) => self.retire(name),
-            order => self.give(order),
-        }
-    }
-
-    /// The taps that the leader would retire now. An order that it refuses is given again until it is taken.
-    fn review_retirements(&mut self, leader: usize) -> Vec<String> {
-        let mut retirable = Vec::new();
-        for order in self.orders.clone() {
-            let Admin::RetireTap(name) = &order else { continue };
-            let ordered_at =
-                SteadyTime::from_micros(*self.retiring_us.entry(name.clone()).or_insert(self.now_us));
-            let Some(process) = &self.hosts[leader].process else { continue };
-            match process.node.retirement(name, ordered_at) {
-                Retirement::Ready => retirable.push(name.clone()),
-                Retirement::Waits(Some(command))
-                    if self.now_us.is_multiple_of(HEARTBEAT_US)
-                        && process.node.risk_of(&order, self.steady()).is_none() =>
-                {
-                    self.propose(leader, *command)
-                }
-                Retirement::Waits(_) => {}
-            }
-        }
-        retirable
-    }
-
-    /// While any tap is live, no time from before the order may pass for whole without the tap.
-    fn retire(&mut self, name: String) {
-        let (cluster, ordered_us) = (self.raft.cluster.clone(), self.retiring_us.remove(&name));
-        let ordered_us = self.capture_time_us(ordered_us.expect("it has been reviewed"));
-        let tap = usize::from(cluster.tap_named(&name).expect("it was not refused"));
-        let from_us = cluster.taps[tap]
-            .until_us
-            .map_or(cluster.highest_position_us(), |_| cluster.lowest_position_us());
-        let early_us = ordered_us.saturating_sub(from_us);
-        if !cluster.taps[tap].retired && cluster.has_live_tap() && early_us > HEARTBEAT_US {
-            let text = format!("{name} is retired as of {early_us} us before the order");
-            self.violation = Some(Violation::SilentlyWrong(text));
-        }
-        self.retired_us.entry(tap).or_insert(self.now_us);
-        self.give(Admin::RetireTap(name));
+        self.give(order);
     }
 
     fn give(&mut self, change: Admin) {

@@ -70,9 +70,6 @@ pub struct World<'a> {
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub last_link: LinkId,
     pub orders: Vec<Admin>,
-    /// By name, since when a tap's retirement has been waiting. By tap, when its first was taken.
-    pub retiring_us: BTreeMap<String, u64>,
-    pub retired_us: BTreeMap<usize, u64>,
     pub changes: Vec<AppliedChange>,
     pub give_ups: Vec<GiveUp>,
     /// By tap, when its latest feed was registered.
@@ -158,8 +155,6 @@ impl<'a> World<'a> {
             links: BTreeMap::new(),
             last_link: 0,
             orders: Vec::new(),
-            retiring_us: BTreeMap::new(),
-            retired_us: BTreeMap::new(),
             changes: Vec::new(),
             give_ups: Vec::new(),
             registered_us: vec![0; scenario.taps],

@@ -187,7 +187,7 @@ impl LiveFeed {
             (false, true) => tracing::error!(
                 tap,
                 "all of its pipe's frames are older than max-skew allows, which is a gap; \
-                 is the clock that stamps them behind, or the pipe too slow?"
+                 is the clock that stamps them behind, or does the tool not flush each frame (tcpdump -U)?"
             ),
             (true, false) => tracing::info!(tap, "its pipe's frames are fresh again"),
             _ => {}

@@ -32,8 +32,6 @@ const PASSES_KEPT: usize = 1 << 14;
 const LAG_SAMPLES: u64 = 32;
 /// The most that a tap is allowed for its source's delay.
 const MAX_SOURCE_DELAY_US: u64 = 3 * SECOND;
-/// While no tap is heard, a committed lag below this is put down to outages, and not to a replay of old traffic.
-const OLD_TRAFFIC_US: u64 = 3600 * SECOND;
 
 pub(super) struct LagTracker {
     pub max_lag_us: u64,
@@ -57,8 +55,6 @@ pub(super) struct LagTracker {
     /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
     /// what no tap has told. It includes the age of replayed traffic, and is committed with each shard.
     least_lag_us: Option<u64>,
-    /// The least that any shard was loaded with. The other grows if the cluster goes on without hearing a tap.
-    loaded_lag_us: Option<u64>,
 }
 
 /// A capture time, and when this node learnt of it.
@@ -94,7 +90,7 @@ pub(super) struct TapLag {
     watermark: Option<Observation>,
     holds: Holds,
     /// Whether the cluster was going on without it at the last review.
-    pub is_given_up: bool,
+    is_given_up: bool,
     /// How long the last heartbeat waited for this node's pause to end. The tap may have gone on meanwhile.
     paused_us: u64,
     transit: Transit,
@@ -180,7 +176,6 @@ impl LagTracker {
             passes,
             is_outrun: false,
             least_lag_us: None,
-            loaded_lag_us: None,
         }
     }
 
@@ -263,22 +258,6 @@ impl LagTracker {
     /// The present in capture time, if any open tap is known to be live.
     pub fn present_us(&self, now: SteadyTime) -> Option<u64> {
         self.present.map(|present| present.advanced_to(now))
-    }
-
-    /// What the live taps would stamp on a packet now, heard or not. It is `wall_us`, unless all trail that by more than
-    /// `max-lag`, as a replay of old traffic does.
-    pub fn capture_time_us(&self, cluster: &ClusterState, now: SteadyTime, wall_us: u64) -> Option<u64> {
-        let open = self.taps.iter().zip(cluster.taps.iter());
-        let open = open.filter(|(_, tap)| !tap.is_over(cluster.lowest_position_us()));
-        let Some(heard_us) = open.filter_map(|(lag, _)| Some(lag.watermark?.advanced_to(now))).max() else {
-            let lag_us = self.loaded_lag_us.into_iter().chain(self.least_lag_us).min()?;
-            return Some(if lag_us < OLD_TRAFFIC_US { wall_us } else { wall_us.saturating_sub(lag_us) });
-        };
-        // Taps that the shards have left behind are of another age than the one that was committed.
-        let is_same_age = heard_us + self.step_us + RECONNECT_US >= cluster.highest_position_us();
-        let lag_us = self.least_lag_us.filter(|_| is_same_age).unwrap_or(u64::MAX);
-        let lag_us = lag_us.min(wall_us.saturating_sub(heard_us));
-        Some(if lag_us <= self.max_lag_us { wall_us } else { wall_us - lag_us })
     }
 
     /// Whether a tap has shown how long this node was away, or has had time to.
@@ -405,7 +384,6 @@ impl LagTracker {
     /// Takes in the least lag that a loaded shard was committed with.
     pub fn inherit_least_lag(&mut self, lag_us: Option<u64>) {
         self.least_lag_us = self.least_lag_us.into_iter().chain(lag_us).min();
-        self.loaded_lag_us = self.loaded_lag_us.into_iter().chain(lag_us).min();
     }
 
     /// When a punctual tap's watermark passes a packet: at the end of its batch.
@@ -446,9 +424,7 @@ impl LagTracker {
         self.is_present_fresh |=
             self.taps.iter().any(|lag| lag.watermark.is_some_and(|own| own.at >= self.awake_since));
         // The next live feed may be a replay of another age.
-        if self.present.is_none() {
-            (self.least_lag_us, self.loaded_lag_us) = (None, None);
-        }
+        self.least_lag_us = self.least_lag_us.filter(|_| self.present.is_some());
         self.note_pass(cluster, highest_us, now);
         open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now)).collect()
     }

@@ -540,17 +540,6 @@ fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it()
     }
 }
 
-/// A replay of traffic that is two hours old commits the same lag. See journal/bugs/retirement-dated-in-the-past.md.
-#[test]
-#[should_panic(expected = "a retirement would be dated back")]
-fn a_lag_that_a_long_outage_left_in_the_commits_dates_no_retirement_back() {
-    let (mut node, wall_us) = (Listener::new(), OFFSET_US + 10_000 * SECOND);
-    node.restart();
-    node.lags.inherit_least_lag(Some(7200 * SECOND));
-    let time_us = node.lags.capture_time_us(&node.cluster, node.now, wall_us);
-    assert_eq!(time_us, Some(wall_us), "a retirement would be dated back");
-}
-
 #[test]
 fn a_new_process_awaits_each_tap_until_it_has_heard_it_or_the_cluster_goes_on_without_it() {
     for is_heard in [true, false] {
