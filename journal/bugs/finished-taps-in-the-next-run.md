@@ -16,6 +16,7 @@ would refuse their packets.
 
 **Cost.** A further recording for only some taps waits for `max-lag` and is partial, unless `replay` has `admin.pem`. Once a new run has begun, an
 earlier file that is fed again is turned away.
+A tap that was skipped stays missing, also for such a `replay`, until it is fed or retired.
 
 **Tests.** `a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for` fails if `Join` acts as `Admit` did.
 `a_second_recording_of_one_tap_that_outlasts_all_others_ends` is that seed. Also `a_run_expects_the_others_after_…` and

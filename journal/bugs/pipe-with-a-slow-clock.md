@@ -12,7 +12,8 @@ Three of them over 5 s are a gap, if no frame among them was fresher than `max-s
 **Not chosen.** The frames' age alone would condemn a true clock: a ping a second, flushed once a second, can be 0.7 s old every time.
 
 **Cost.** A pipe that delays every frame by over 0.45 s looks the same, and is a gap too. Raise `max-skew` for it.
-So can be a light link whose tool does not flush, and always keeps half a second of frames back.
+So can be a light link whose tool does not flush, and always keeps half a second of frames back. A tester of the fix saw that with `tcpdump` without `-U`
+at 55 frames a second, and never with `-U`, `dumpcap` or `tshark`. `a_true_clock_is_trusted_behind_a_tool_that_does_not_flush` is expected to fail.
 With an `idle-timeout` under about 8 s, records can close before the gap begins.
 
 **Still open.** If frames are further apart than the clock's error less `max-skew`, the pipe is byte for byte that of such a ping.

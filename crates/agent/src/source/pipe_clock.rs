@@ -108,4 +108,15 @@ mod tests {
     fn a_slow_clock_behind_a_sparse_pipe_is_found() {
         assert!(behind_ms(1000, |ms| ms + 700).is_some(), "the slow clock passes for a buffer");
     }
+
+    /// Also open. The tool gets a block of frames each second, and passes on only full buffers of 36 frames.
+    #[test]
+    #[should_panic(expected = "the buffer passes for a slow clock")]
+    fn a_true_clock_is_trusted_behind_a_tool_that_does_not_flush() {
+        let behind = |every_ms: u64| {
+            let filled_ms = |ms: u64| 300 + (ms - 300 + 1).next_multiple_of(36 * every_ms);
+            behind_ms(every_ms as usize, |ms| filled_ms(ms).next_multiple_of(1000))
+        };
+        assert_eq!((10..30).find_map(behind), None, "the buffer passes for a slow clock");
+    }
 }
