@@ -399,3 +399,28 @@ fn distant_nodes_catch_up_in_time_after_a_cut_of_22_s() {
         assert_eq!(world.raft.cluster.totals.late_records, 0, "{kind:?} at {at_ms} ms");
     }
 }
+
+/// The longest that a shard's commits stand still around 30 s, with the distance of the test above.
+fn longest_stop_us(faults: &[(Kind, Option<usize>, u64, u64)]) -> u64 {
+    let scenario = scenario(DEFAULT_MAX_LAG_US, faults.iter().map(fault).collect());
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.network.distance_us = 280 * MILLISECOND;
+    let (mut moved, mut longest_us) = ((0, 0), 0);
+    for time_us in (20 * SECOND..45 * SECOND).step_by(50_000) {
+        world.run_until(time_us).unwrap();
+        if world.raft.cluster.lowest_position_us() > moved.0 {
+            moved = (world.raft.cluster.lowest_position_us(), time_us);
+        }
+        longest_us = longest_us.max(time_us - moved.1);
+    }
+    longest_us
+}
+
+#[test]
+#[should_panic(expected = "taps wait over 4 s for their answers")]
+fn taps_are_answered_within_4_s_of_a_distant_leaders_death() {
+    assert!(longest_stop_us(&[]) < 3 * SECOND);
+    let stop_us = longest_stop_us(&[(Kind::Kill, None, 30, 60)]);
+    assert!(stop_us <= 4 * SECOND, "taps wait over 4 s for their answers: {stop_us} us");
+}

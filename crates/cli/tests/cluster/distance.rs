@@ -52,19 +52,6 @@ async fn delay(mut from: OwnedReadHalf, mut to: OwnedWriteHalf) {
 
 #[test]
 fn a_cluster_forms_and_outlives_its_leader_at_a_300_ms_round_trip() {
-    outlive_the_leader();
-}
-
-/// An open bug: see journal/bugs/failover-between-distant-sites.md. Load can only make it take longer.
-#[test]
-#[should_panic(expected = "taps wait over 4 s for their answers")]
-fn taps_are_answered_within_4_s_of_a_distant_leaders_death() {
-    let waited = outlive_the_leader();
-    assert!(waited <= Duration::from_secs(4), "taps wait over 4 s for their answers: {waited:?}");
-}
-
-/// Gives the time from the leader's death until a short replay has all its answers.
-fn outlive_the_leader() -> Duration {
     let (runtime, dir) = (Runtime::new().unwrap(), tempfile::tempdir().unwrap());
     let ports = [(); 3].map(|()| crosstap_local::reserve_port().unwrap());
     let entry = |node: usize| {
@@ -109,12 +96,9 @@ fn outlive_the_leader() -> Duration {
 
     let leader = wait_for("the cluster forms", 3, false).leader.unwrap();
     drop(nodes.remove(config.nodes.iter().position(|node| node.name == leader).unwrap()));
-    let died_at = Instant::now();
     let counters = succeed(crosstap(&format!("replay --generate {profile} --config")).arg(&cluster));
-    let waited = died_at.elapsed();
     let totals = wait_for("the other two export everything", 2, true).totals;
     let records = read(config.sink.as_ref(), &mut Labels::default());
     assert!(totals.packets > 1000 && totals.partial_records == 0, "{totals:?}");
     assert_eq!([printed_counter(&counters, "read"), sightings(&records)], [totals.packets; 2]);
-    waited
 }
