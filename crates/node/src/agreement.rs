@@ -29,9 +29,36 @@ pub fn judge(answers: &[Answer], others_up: usize) -> Verdict {
     }
 }
 
+/// The same for a node whose sink is back from an outage. Those that were not moved to another are as sure as those
+/// that were, so numbers decide.
+pub fn judge_return(answers: &[Answer]) -> Verdict {
+    let seeing = answers.iter().filter(|answer| answer.sees_mark).count();
+    if seeing >= (answers.len() - seeing).max(1) {
+        Verdict::Shared
+    } else if answers.iter().any(|answer| answer.is_sure && !answer.sees_mark) {
+        Verdict::Foreign
+    } else {
+        Verdict::Unknown
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn after_an_outage_a_sink_is_foreign_only_if_most_lack_the_mark_and_one_of_them_publishes() {
+        let [sees, lacks] = [true, false].map(|sees_mark| Answer { sees_mark, is_sure: true });
+        for (answers, verdict) in [
+            (&[][..], Verdict::Unknown),
+            (&[Answer { is_sure: false, ..lacks }], Verdict::Unknown),
+            (&[sees, lacks], Verdict::Shared),
+            (&[lacks], Verdict::Foreign),
+            (&[sees, lacks, lacks, lacks], Verdict::Foreign),
+        ] {
+            assert_eq!(judge_return(answers), verdict);
+        }
+    }
 
     #[test]
     fn silence_proves_nothing_and_a_few_wrong_nodes_do_not_convince_each_other() {

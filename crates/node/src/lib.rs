@@ -50,6 +50,7 @@ use driver::Driver;
 use founding::NewSink;
 pub use founding::mark_existing_sink;
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use handle::{Event, Handle};
 use listener::Services;
 use replica::Replica;
@@ -86,7 +87,11 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     crosstap_memory::limit_spare_memory(tuning.memory_bytes).context("cannot watch the memory in use")?;
     let sink = NodeSink::open(&config.sink, name, credentials.hash_key(), data_dir)?;
     let address = options.listen.as_ref().unwrap_or(&entry.address);
-    let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+    // Together, since each look-up of a name can take seconds.
+    let metrics_addresses = OptionFuture::from(entry.metrics.as_deref().map(metrics::look_up));
+    let (listener, metrics_addresses) = tokio::join!(TcpListener::bind(address), metrics_addresses);
+    let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
+    let metrics_addresses = metrics_addresses.transpose()?;
 
     let (node, events) = Handle::new();
     let to_node = node.clone();
@@ -123,8 +128,8 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         sink: sink.clone(),
         joiner: Arc::default(),
     };
-    if let Some(address) = &entry.metrics {
-        metrics::start(address, services.node.clone(), consensus.readiness(), sink.clone()).await?;
+    if let Some(addresses) = metrics_addresses {
+        metrics::start(addresses, services.node.clone(), consensus.readiness(), sink.clone()).await?;
     }
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);

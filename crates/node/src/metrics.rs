@@ -3,6 +3,7 @@
 //! Every node describes itself. Only the leader describes the cluster and the taps, so that a sum over
 //! all scraped nodes counts each of them once.
 
+use std::net::SocketAddr;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, lookup_host};
 use tokio::sync::watch;
 
 use crate::handle::Handle;
@@ -30,15 +31,25 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// Well within Prometheus's default of 10 s, so that a stuck node still says that it is.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// An address as it is written, and what it stands for.
+pub struct Addresses<'a>(&'a str, Vec<SocketAddr>);
+
+pub async fn look_up(address: &str) -> anyhow::Result<Addresses<'_>> {
+    Ok(Addresses(address, lookup_host(address).await.with_context(|| cannot_listen(address))?.collect()))
+}
+
+fn cannot_listen(address: &str) -> String {
+    format!("metrics: cannot listen on {address}")
+}
+
 /// Serves for as long as the runtime lives.
 pub async fn start(
-    address: &str,
+    Addresses(address, found): Addresses<'_>,
     node: Handle,
     readiness: watch::Receiver<Readiness>,
     sink: NodeSink,
 ) -> anyhow::Result<()> {
-    let listener =
-        TcpListener::bind(address).await.with_context(|| format!("metrics: cannot listen on {address}"))?;
+    let listener = TcpListener::bind(&found[..]).await.with_context(|| cannot_listen(address))?;
     let router = Router::new()
         .route("/metrics", get(metrics))
         .route("/health", get(health))

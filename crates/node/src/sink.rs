@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout;
@@ -17,7 +17,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::agreement::{Answer, Verdict, judge};
+use crate::agreement::{Answer, Verdict, judge, judge_return};
 use crate::copies::Peers;
 use crate::mark_reads::MarkReads;
 use crate::marker::{Marker, mark_path};
@@ -35,6 +35,8 @@ const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 /// A sink that takes a probe may still refuse records, so it counts as down for this long after it did.
 const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
+/// After failing for this long, the sink may have been given up by the other nodes.
+const LONG_OUTAGE: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct NodeSink(Arc<Shared>);
@@ -43,7 +45,7 @@ struct Shared {
     sink: Sink,
     marker: Marker,
     node: String,
-    /// Left in the sink for the other nodes to find. It is drawn at each start and each doubt, since a copy of the sink
+    /// Left in the sink for the other nodes to find. It is drawn at each start, doubt and long outage, since a copy of the sink
     /// has the last one.
     mark: AtomicU64,
     mark_reads: MarkReads,
@@ -57,6 +59,14 @@ struct Health {
     is_shared: bool,
     is_down: bool,
     failed_to_publish: Option<Instant>,
+    /// A success ends a short outage. A long one lasts until the others have been asked.
+    outage_began: Option<Instant>,
+}
+
+impl Health {
+    fn is_in_long_outage(&self) -> bool {
+        self.outage_began.is_some_and(|at| at.elapsed() > LONG_OUTAGE)
+    }
 }
 
 impl NodeSink {
@@ -75,11 +85,15 @@ impl NodeSink {
     }
 
     pub fn is_up(&self) -> bool {
-        let health = self.0.health.lock().unwrap();
-        health.is_shared && !health.is_down
+        self.may_publish() && !self.0.health.lock().unwrap().is_down
     }
 
-    pub fn is_shared(&self) -> bool {
+    pub fn may_publish(&self) -> bool {
+        let health = self.0.health.lock().unwrap();
+        health.is_shared && !health.is_in_long_outage()
+    }
+
+    fn is_shared(&self) -> bool {
         self.0.health.lock().unwrap().is_shared
     }
 
@@ -97,7 +111,7 @@ impl NodeSink {
         allowance: Duration,
         may_be_there: bool,
     ) -> Option<Duration> {
-        if !self.is_shared() {
+        if !self.may_publish() {
             return None;
         }
         let (began, len) = (Instant::now(), bytes.len());
@@ -139,6 +153,7 @@ impl NodeSink {
     ) -> anyhow::Result<bool> {
         let is_shared = self.ask(cluster, peers, limit, "").await?;
         if is_shared {
+            self.0.health.lock().unwrap().outage_began = None;
             self.0.health.lock().unwrap().is_shared = true;
             self.note(Ok(()));
         }
@@ -153,34 +168,79 @@ impl NodeSink {
         limit: Duration,
         cause: &str,
     ) -> anyhow::Result<bool> {
-        let Shared { sink, node, mark, .. } = &*self.0;
-        let others = || cluster.counted_nodes().filter(|other| other.spec.name != *node);
-        let asked = others().map(|other| {
+        let others = || cluster.counted_nodes().filter(|other| other.spec.name != self.0.node);
+        if others().next().is_none() {
+            return Ok(true);
+        }
+        let is_settled = |answers: &[Answer]| answers.iter().any(|answer| answer.is_sure && answer.sees_mark);
+        let (answers, strangers) = self.poll(cluster, peers, limit, is_settled).await;
+        match judge(&answers, others().filter(|other| other.up).count()) {
+            Verdict::Foreign => Err(self.foreign(&strangers, cause)),
+            verdict => Ok(verdict == Verdict::Shared),
+        }
+    }
+
+    /// The other nodes' answers, and the names of those that lack the mark.
+    async fn poll<'a>(
+        &self,
+        cluster: &'a ClusterState,
+        peers: &mut Peers,
+        limit: Duration,
+        is_settled: impl Fn(&[Answer]) -> bool,
+    ) -> (Vec<Answer>, Vec<&'a str>) {
+        let Shared { node, mark, .. } = &*self.0;
+        let asked = cluster.counted_nodes().filter(|other| other.spec.name != *node).map(|other| {
             let answer = peers.check_mark(&other.spec, mark.load(Relaxed), limit);
             async move { (answer.await, other.spec.name.as_str()) }
         });
         let mut asked: FuturesUnordered<_> = asked.collect();
-        if asked.is_empty() {
-            return Ok(true);
-        }
         let (mut answers, mut strangers) = (Vec::new(), Vec::new());
         while let Some((answer, name)) = asked.next().await {
             let Some(answer) = answer else { continue };
             answers.push(answer);
             strangers.extend((!answer.sees_mark).then_some(name));
-            // That settles it, so a peer that hangs does not hold up the start.
-            if answer.is_sure && answer.sees_mark {
+            // So a peer that hangs holds nothing up.
+            if is_settled(&answers) {
                 break;
             }
         }
-        match judge(&answers, others().filter(|other| other.up).count()) {
-            Verdict::Foreign => bail!(
-                "the sink {} is not the one that {} can see{cause}; all nodes must share one directory or bucket",
-                sink.address(),
-                strangers.join(", ")
-            ),
-            verdict => Ok(verdict == Verdict::Shared),
+        (answers, strangers)
+    }
+
+    fn foreign(&self, strangers: &[&str], cause: &str) -> anyhow::Error {
+        anyhow!(
+            "the sink {} is not the one that {} can see{cause}; all nodes must share one directory or bucket",
+            self.files().address(),
+            strangers.join(", ")
+        )
+    }
+
+    /// Returns once the sink is back, unless the others have moved to another. Silence does not hold it up, since
+    /// this may be the only node that can reach the sink.
+    async fn end_long_outage(&self, cluster: &impl Fn() -> Arc<ClusterState>, peers: &mut Peers) {
+        self.0.mark.store(rand::random(), Relaxed);
+        let mut was_denied = false;
+        loop {
+            if let Err(error) = self.write_mark().await {
+                self.note(Err(error));
+            } else {
+                let cluster = cluster();
+                let half = cluster.counted_nodes().count() / 2;
+                let is_settled =
+                    |answers: &[Answer]| answers.iter().filter(|answer| answer.sees_mark).count() >= half;
+                let (answers, strangers) = self.poll(&cluster, peers, ANSWER_TIMEOUT, is_settled).await;
+                match judge_return(&answers) {
+                    Verdict::Foreign if !was_denied => {
+                        was_denied = true;
+                        tracing::warn!("records wait in the outbox: {}", self.foreign(&strangers, ""));
+                    }
+                    Verdict::Foreign | Verdict::Unknown if was_denied => {}
+                    _ => break,
+                }
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
         }
+        self.0.health.lock().unwrap().outage_began = None;
     }
 
     /// What the sink shows of another node's mark, or `None` if it cannot be read.
@@ -251,7 +311,7 @@ impl NodeSink {
             }
         }
         tokio::select! {
-            never = self.probe() => match never {},
+            never = self.probe(cluster, peers) => match never {},
             never = self.renew_mark(renewal_interval) => match never {},
         }
     }
@@ -269,10 +329,13 @@ impl NodeSink {
         }
     }
 
-    async fn probe(&self) -> Infallible {
+    async fn probe(&self, cluster: &impl Fn() -> Arc<ClusterState>, peers: &mut Peers) -> Infallible {
         let (sink, health) = (self.files(), &self.0.health);
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
+            if health.lock().unwrap().is_in_long_outage() {
+                self.end_long_outage(cluster, peers).await;
+            }
             let failed_to_publish = health.lock().unwrap().failed_to_publish;
             if self.is_up() {
                 if sink.is_directory() {
@@ -314,7 +377,14 @@ impl NodeSink {
 
     /// Logs a change between failure and success, and returns whether this was a success.
     fn note(&self, outcome: anyhow::Result<()>) -> bool {
-        let was_down = std::mem::replace(&mut self.0.health.lock().unwrap().is_down, outcome.is_err());
+        let mut health = self.0.health.lock().unwrap();
+        if outcome.is_err() {
+            health.outage_began.get_or_insert_with(Instant::now);
+        } else if !health.is_in_long_outage() {
+            health.outage_began = None;
+        }
+        let was_down = std::mem::replace(&mut health.is_down, outcome.is_err());
+        drop(health);
         match (&outcome, was_down) {
             (Err(error), false) => tracing::warn!("records wait in the outbox: {error:#}"),
             (Ok(()), true) => tracing::info!("the sink takes records again"),

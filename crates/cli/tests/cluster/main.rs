@@ -14,6 +14,7 @@ mod links;
 mod live;
 mod missing_taps;
 mod monitoring;
+mod moved_sink;
 mod privacy;
 mod retired_key;
 mod settings;

@@ -48,7 +48,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             (is_beginning, recorded) = (false, None);
             continue;
         }
-        if !shared.is_shared() {
+        if !shared.may_publish() {
             continue;
         }
         let sample = Sample::before(status.committed_us, health(&status));
