@@ -215,6 +215,20 @@ impl NodeSink {
         )
     }
 
+    /// Apart from the probe, which a hung mount can keep for good.
+    async fn end_long_outages(
+        &self,
+        cluster: &impl Fn() -> Arc<ClusterState>,
+        peers: &mut Peers,
+    ) -> Infallible {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            if self.0.health.lock().unwrap().is_in_long_outage() {
+                self.end_long_outage(cluster, peers).await;
+            }
+        }
+    }
+
     /// Returns once the sink is back, unless the others have moved to another. Silence does not hold it up, since
     /// this may be the only node that can reach the sink.
     async fn end_long_outage(&self, cluster: &impl Fn() -> Arc<ClusterState>, peers: &mut Peers) {
@@ -311,7 +325,8 @@ impl NodeSink {
             }
         }
         tokio::select! {
-            never = self.probe(cluster, peers) => match never {},
+            never = self.probe() => match never {},
+            never = self.end_long_outages(cluster, peers) => match never {},
             never = self.renew_mark(renewal_interval) => match never {},
         }
     }
@@ -329,18 +344,17 @@ impl NodeSink {
         }
     }
 
-    async fn probe(&self, cluster: &impl Fn() -> Arc<ClusterState>, peers: &mut Peers) -> Infallible {
+    async fn probe(&self) -> Infallible {
         let (sink, health) = (self.files(), &self.0.health);
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            if health.lock().unwrap().is_in_long_outage() {
-                self.end_long_outage(cluster, peers).await;
-            }
             let failed_to_publish = health.lock().unwrap().failed_to_publish;
             if self.is_up() {
                 if sink.is_directory() {
                     self.probe_directory().await;
                 }
+            } else if !self.may_publish() {
+                // The end of a long outage is looked for elsewhere.
             } else if failed_to_publish.is_none_or(|at| at.elapsed() > DOWN_AFTER_FAILURE) {
                 self.note(self.write_mark().await);
             } else if let Err(error) = self.look_for_marker().await {
