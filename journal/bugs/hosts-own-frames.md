@@ -31,5 +31,10 @@ Link types without addresses go by the protocol alone. pcapng's flag for the dir
 The host's own TCP beside the tunnel ends the gap, or keeps it from beginning. Ignoring plain TCP once ERSPAN has been seen would make an ordinary link dark for good when an ERSPAN
 session that crosses it ends. Capture only the tunnel. `gaps::a_hosts_own_tcp_beside_the_tunnel_…` in `crates/analyze` is expected to fail.
 
+A narrower rule was tried: after a frame in a mirror's tunnel, TCP from or to that tunnel's destination address counts as no frame. The test then passed, with all 547 records partial.
+But a mirror whose connections had all ended, while the host's own went on, became dark for good: 546 of 801 records were partial, where none is without the rule.
+The host's open connections made the tap look busy. Leaving them out of that count would take a check of every packet.
+Also, the host's packets close the batches, so the gap can begin 3 s late. The rule was dropped.
+
 ## Tests
 `gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…`, `gaps::what_a_host_says_beside_the_tunnel_…` (which failed on the old code) and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.

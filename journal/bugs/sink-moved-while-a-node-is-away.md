@@ -12,7 +12,8 @@
 
 **Not chosen.** Asking at intervals, or whenever another node starts: a right node would exit if the wrong one were the only one to answer.
 
-**Not covered.** A node that returns before the restarted ones have fenced it, within about `failure-timeout` of their start, is not asked again. It answers their question as one that publishes, so they exit if it does so in time. And until it learns of the fencing, it can put a file that it holds in the old sink; that is lost only if the other holder has not published it. So the manual says to end every old process.
+**Still open.** A node that returns before the restarted ones have fenced it, within about `failure-timeout` of their start, is not asked again. It answers their question as one that publishes, so they exit if it does so in time. And until it learns of the fencing, it can put a file that it holds in the old sink; that is lost only if the other holder has not published it. So the manual says to end every old process.
+`a_node_that_returns_before_it_is_fenced_…` and `a_node_that_has_not_heard_of_its_fencing_…` in `crates/cli` are expected to fail. The first needs the sink's identity in the cluster's state, or a question at each start of another node. The second needs an answer before each write.
 
 **Cost.** After a fencing, a node publishes nothing and shows `node_sink_up` 0 for one write and one read of its mark, or for as long as no other node can read the sink.
 

@@ -8,8 +8,8 @@
 
 **Fix.** A look-up runs apart from the attempts, one for each name at a time, and its answer is kept (`crates/net/src/names.rs`). Each attempt still asks afresh, but after 100 ms, or if that fails, it takes the last addresses. A node looks up all nodes' names as soon as it knows them, since a new leader calls nodes that it may never have called.
 
-**Cost.** While the resolver is slow, a new link takes up to 100 ms longer, and a changed address is used only once a look-up has ended. A name that is deleted keeps its last address until the process ends. A node that starts still waits for the look-ups of the addresses that it listens on, one after the other.
+**Cost.** While the resolver is slow, a new link takes up to 100 ms longer, and a changed address is used only once a look-up has ended. A name that is deleted keeps its last address until the process ends. A node that starts waits for the look-ups of the two addresses that it listens on, which run side by side.
 
-**Measured.** With the leader killed, no record is late. With all three nodes killed and started 3 s later, the cluster has a leader 11 s after the start, 10 s of them for those two look-ups. That makes 277 of 15,096 records late, by 1.2 s at most; before, 7,720 were.
+**Measured.** With the leader killed, no record is late. With all three nodes killed and started 3 s later, none of 15,096 is, and the worst delay is 25.7 s. At first 7,720 were late, and 277 while those two look-ups ran one after the other.
 
-**Tests.** Those in `names.rs` have a stand-in for the resolver. They test new code, so they could not be run on the old.
+**Tests.** Those in `names.rs` have a stand-in for the resolver. They test new code, so they could not be run on the old. Only the tester's script, with resolvers of its own, shows that the two look-ups run side by side.

@@ -1,0 +1,23 @@
+# In a rolling move away from a sink that was down, the last node published there
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** Three nodes were restarted one at a time on a copy of a sink that was down. The old sink returned before the last node's turn.
+That node published there, and 7,708 of 517,765 acknowledged packets never reached the new one.
+
+**Cause.** A node asked whether the others see its mark only at its start and [after a fencing](sink-moved-while-a-node-is-away.md).
+
+**Fix.** A node whose sink has failed for over 5 s publishes nothing until it has written a new mark and asked. If more answers lack the mark than see it,
+and one of those nodes publishes, it logs that and keeps asking. It does not exit. Without answers it goes on, unless it was denied before.
+
+**Not chosen.** The doubt that follows a fencing. No node would be sure after an ordinary outage, so the only one that can reach the sink could not publish.
+A right node could exit, and every failed request would stop publishing.
+
+**Cost.** After such an outage, publishing waits for up to half a second, and for one write and one read of the mark. It waits 2 s more if most other nodes hang.
+A write of the mark that hangs holds up the node's publishing, on S3 until `AWS_TIMEOUT`.
+
+**What it cannot see.** A node that did not notice the outage does not ask, such as an idle one on S3. A write that hung all through it lands in the old sink. Both are forms of the open races
+in the other entry, as is a node that gets no answer.
+
+**Tests.** `a_node_publishes_nothing_to_a_sink_that_the_others_left_…` in `crates/cli`, which fails with the old program, and `agreement::tests` in `crates/node`.
+The tester's script now finds every packet in the new sink.
