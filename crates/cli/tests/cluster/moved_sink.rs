@@ -68,10 +68,10 @@ fn a_node_publishes_nothing_to_a_sink_that_the_others_left_while_it_was_down() {
     fs::rename(rig.sink(), &away).unwrap();
     await_sink(&rig, 2, 0);
     let _moved = move_two(&mut rig, &away);
-    succeed(&mut rig.command(TRAFFIC));
     // The outage must be a long one.
     std::thread::sleep(Duration::from_secs(5));
     fs::rename(&away, rig.sink()).unwrap();
+    succeed(&mut rig.command(TRAFFIC));
     assert_n3_keeps_out(&rig);
     await_sink(&rig, 2, 0);
 }
