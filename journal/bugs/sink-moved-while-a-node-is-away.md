@@ -16,5 +16,8 @@
 `a_node_that_returns_before_it_is_fenced_…` and `a_node_that_has_not_heard_of_its_fencing_…` in `crates/cli` are expected to fail. The first needs the sink's identity in the cluster's state, or a question at each start of another node. The second needs an answer before each write.
 
 **Cost.** After a fencing, a node publishes nothing and shows `node_sink_up` 0 for one write and one read of its mark, or for as long as no other node can read the sink.
+A tester of the fix measured that with a store that takes 3 s a request, which is beyond the deadline's budget: 145 to 1,128 of 6,707 records were late after one
+fencing, and none before the fix. The first question was given 2 s and then repeated. Its limit now follows the mark's write
+(`the_first_question_about_a_mark_allows_for_a_slow_sink`), and 43 to 84 are late, by under 2 s, in three runs. At 2.2 s a request none was.
 
 **Test.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails without a new mark.

@@ -300,17 +300,18 @@ impl NodeSink {
         renewal_interval: Duration,
     ) -> anyhow::Error {
         let (sink, began) = (self.files(), Instant::now());
-        let (mut limit, mut pause) = (ANSWER_TIMEOUT, Duration::ZERO);
+        let (mut waited, mut pause) = (Duration::ZERO, Duration::ZERO);
         let mut was_denied = false;
         while !self.is_shared() {
             tokio::time::sleep(std::mem::replace(&mut pause, CHECK_INTERVAL)).await;
+            let writing = Instant::now();
             if let Err(error) = self.write_mark().await {
                 self.note(Err(error));
                 continue;
             }
             let asked = Instant::now();
-            let outcome = self.check(&cluster(), peers, limit).await;
-            limit = (2 * asked.elapsed()).clamp(ANSWER_TIMEOUT, LONGEST_ANSWER);
+            let outcome = self.check(&cluster(), peers, answer_limit(asked - writing, waited)).await;
+            waited = asked.elapsed();
             match outcome {
                 Ok(false) if began.elapsed() > HUNG_AFTER => {
                     self.note(Err(anyhow!(
@@ -408,6 +409,11 @@ impl NodeSink {
     }
 }
 
+/// How long the others get to read a mark, by how long it took to write and how long the last question took.
+fn answer_limit(written_in: Duration, waited: Duration) -> Duration {
+    (2 * written_in.max(waited)).clamp(ANSWER_TIMEOUT, LONGEST_ANSWER)
+}
+
 fn mark_text(mark: u64) -> String {
     format!("start {mark}")
 }
@@ -450,5 +456,15 @@ mod tests {
             tokio::time::sleep(interval).await;
         }
         assert!(new_sink.prepare().await.unwrap_err().contains("a cluster has used the sink"));
+    }
+
+    #[test]
+    fn the_first_question_about_a_mark_allows_for_a_slow_sink() {
+        let limit =
+            |written_s, waited_s| answer_limit(Duration::from_secs(written_s), Duration::from_secs(waited_s));
+        assert_eq!(
+            [limit(0, 0), limit(3, 0), limit(0, 2), limit(60, 0)].map(|limit| limit.as_secs()),
+            [2, 6, 4, 30]
+        );
     }
 }
