@@ -20,3 +20,4 @@ A gap in place of the shift was no way out. The bounds of a gap are delays that 
 **Limit.** Retransmissions past another tap still pass for a wrong clock if they are much of what two taps share, and go on for that long. So do a few at the start, or beside a sign of a step, as in 0.4.0.
 
 **Tests.** In `crates/analyze`, each seen to fail first: `clocks::what_a_failover_resends_…`, `clocks::probes_that_are_repeated_…`, `clocks::a_burst_of_retransmissions_…` and `clocks::a_long_queue_…`.
+`clocks::retransmissions_past_another_tap_that_go_on_…` shows the limit as a needless gap, and is expected to fail.

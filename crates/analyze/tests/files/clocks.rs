@@ -517,3 +517,13 @@ fn a_slew_between_taps_in_series_that_show_one_direction_is_a_gap() {
     let mut whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
     assert!(whole.all(is_right), "a whole record is wrong");
 }
+
+/// An open bug: see journal/bugs/false-offsets-from-a-failover.md.
+#[test]
+#[should_panic(expected = "a record is partial")]
+fn retransmissions_past_another_tap_that_go_on_for_a_minute_are_no_gap() {
+    let one = |at: u16| download(30_000 + at, 70 * SECOND + i64::from(at) * 20_000, 40, 5_000);
+    let ((a, b), (acks, mut segments)) = (steady(), split(&Vec::from_iter((0..3000).flat_map(one))));
+    segments.retain(|frame| frame.wire_len > 1000);
+    assert_left_alone(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]));
+}

@@ -458,3 +458,65 @@ fn bursts_that_were_always_one_way_do_not_make_a_tap_missing_whose_traffic_has_c
 fn short_connections_that_cease_on_a_link_without_other_frames_are_no_gap() {
     assert!(!is_marked_after_ceasing(&[]), "the pause passes for a dark mirror");
 }
+
+/// The two sides of 20 s of downloads on 20 ports, half of which are in use at any time.
+fn on_few_ports() -> (Vec<Frame>, Vec<Frame>) {
+    let one = |at: u16| {
+        let mut frames = download(20_000 + at % 20, i64::from(at) * 40_000, 20, 20_000);
+        for frame in &mut frames {
+            [38, 42].into_iter().for_each(|byte| frame.data[byte] += (at / 20) as u8);
+        }
+        frames
+    };
+    split(&merged(&Vec::from_iter((0..500).flat_map(one)), &[]))
+}
+
+#[test]
+fn routes_that_move_to_new_taps_are_no_gap_though_ports_are_reused() {
+    let ((clients, servers), long) = (on_few_ports(), split(&download(1, 0, 200, 100_000)));
+    let (clients, servers) = (merged(&clients, &long.0), merged(&servers, &long.1));
+    let is_marked = |lost_us: i64| {
+        let (a, c) = (before(&clients, 10 * SECOND), before(&servers, 9_700_000));
+        let (b, d) = (&clients[before(&clients, 10 * SECOND + lost_us).len()..], &servers[c.len()..]);
+        let files = [("a", pcap(&a)), ("b", pcap(b)), ("c", pcap(&c)), ("d", pcap(d))];
+        Folder::of(&files).run("a b c d").records.iter().any(|record| !record.missing_taps.is_empty())
+    };
+    assert!(is_marked(SECOND / 2) && is_marked(3 * SECOND), "a late start is unmarked");
+    assert!(!is_marked(0), "a complete capture has partial records");
+}
+
+#[test]
+fn a_late_start_shows_though_every_port_is_in_use_then_and_again_later() {
+    let (clients, servers) = on_few_ports();
+    for (a, b) in [(&clients, &servers), (&servers, &clients)] {
+        assert_none_is_whole_and_one_way(&two_taps(a, &during(b, 10..99)));
+    }
+}
+
+/// An open bug: see journal/bugs/late-start-at-a-route-change.md.
+#[test]
+#[should_panic(expected = "a complete capture has partial records")]
+fn lone_resets_at_a_tap_that_the_route_moves_to_are_no_late_start() {
+    let frames = downloads(0, 20, 20);
+    let reset = |at: u16| {
+        let mut frame = download(100 + at, 11 * SECOND + i64::from(at) * 200_000, 0, 0).remove(1);
+        frame.data[47] = 0x14;
+        frame
+    };
+    let run = |resets: u16| {
+        let resets = Vec::from_iter((0..resets).map(reset));
+        two_taps(&during(&frames, 0..10), &merged(&during(&frames, 10..99), &resets))
+    };
+    assert!(!run(0).partial().contains(&true));
+    assert!(!run(40).partial().contains(&true), "a complete capture has partial records");
+}
+
+/// Likewise.
+#[test]
+#[should_panic(expected = "a complete capture has partial records")]
+fn acks_that_move_to_a_new_tap_are_no_late_start_though_all_their_ports_are_reused() {
+    let (clients, servers) = on_few_ports();
+    let (a, b) = (during(&clients, 0..10), during(&clients, 10..99));
+    let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b)), ("c", pcap(&servers))]).run("a b c");
+    assert!(!run.partial().contains(&true), "a complete capture has partial records");
+}
