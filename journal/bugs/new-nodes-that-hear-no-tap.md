@@ -19,7 +19,7 @@ to fail first). The wire changes.
 Taking such nodes out of the count altogether was rejected. A tap that loses its links one by one would then drive all shards to the last node that hears it.
 
 **Not covered.** They still count towards most nodes, so an owner that misses a tap beside them is not fenced, and the tap is given up on after `max-lag`. A tap that the owners
-have given up on keeps nobody from having shards.
+have given up on keeps nobody from having shards, or one dead tap would keep every new node idle. `a_node_that_does_not_hear_a_tap_that_is_given_up_…` is expected to fail.
 
 **Cost.** A node that returns waits for its shards until the taps have reached it, also if most nodes return with it. If a tap is away, it waits until that is given up on.
 

@@ -310,30 +310,47 @@ fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
     assert_eq!(outcome.fenced[&4], 22, "it kept its shards for 2 s longer");
 }
 
+/// Nodes 3 and 4 own the six shards. Whether the voters, which have none, get any if the first nodes report this.
+fn voters_get_shards(report: &Report, running: usize) -> bool {
+    let mut cluster = cluster("abcde");
+    cluster.taps = ClusterState::sample(&[0]).taps;
+    let shard =
+        |at: u16| crate::state::Shard { owner: Some(NodeId(3 + at % 2)), ..Default::default() }.into();
+    (cluster.layout.shards, cluster.shards) = (6, (0..6).map(shard).collect());
+    let mut controller = Controller::new(&tuning());
+    controller.voters = NodeId::all().take(3).collect();
+    (1..40).any(|beat| {
+        let now = SteadyTime::from_micros(beat * HEARTBEAT_US);
+        for node in NodeId::all().take(running) {
+            let shards = if node.0 < 3 { 0 } else { 3 };
+            controller.handle_report(node, Report { epoch: Some(0), shards, ..report.clone() }, now);
+        }
+        controller.tick(&cluster, true, now).iter().any(|command| {
+            let Command::Place { shards, .. } = command else { return false };
+            shards.iter().any(|p| p.moving_to.or(p.owner).is_some_and(|node| node.0 < 3))
+        })
+    })
+}
+
 #[test]
 fn a_node_that_has_yet_to_hear_the_taps_gets_no_shards_unless_no_owner_is_left() {
-    // Nodes 3 and 4 own the six shards. The voters have none, and no node can tell yet that a tap is silent.
-    let gets_shards = |awaits_taps, running: usize| {
-        let mut cluster = cluster("abcde");
-        cluster.taps = ClusterState::sample(&[0]).taps;
-        let shard =
-            |at: u16| crate::state::Shard { owner: Some(NodeId(3 + at % 2)), ..Default::default() }.into();
-        (cluster.layout.shards, cluster.shards) = (6, (0..6).map(shard).collect());
-        let mut controller = Controller::new(&tuning());
-        controller.voters = NodeId::all().take(3).collect();
-        (1..40).any(|beat| {
-            let now = SteadyTime::from_micros(beat * HEARTBEAT_US);
-            for node in NodeId::all().take(running) {
-                let shards = if node.0 < 3 { 0 } else { 3 };
-                let report = Report { epoch: Some(0), shards, awaits_taps, ..Report::default() };
-                controller.handle_report(node, report, now);
-            }
-            controller.tick(&cluster, true, now).iter().any(|command| {
-                let Command::Place { shards, .. } = command else { return false };
-                shards.iter().any(|p| p.moving_to.or(p.owner).is_some_and(|node| node.0 < 3))
-            })
-        })
-    };
+    // No node can tell yet that a tap is silent.
+    let gets_shards =
+        |awaits_taps, running| voters_get_shards(&Report { awaits_taps, ..Report::default() }, running);
     assert_eq!([5, 4, 3].map(|running| gets_shards(false, running)), [true; 3]);
     assert_eq!([5, 4, 3].map(|running| gets_shards(true, running)), [false, false, true]);
+}
+
+/// An open bug: see journal/bugs/new-nodes-that-hear-no-tap.md.
+#[test]
+#[should_panic(expected = "nodes that have never heard the tap get shards")]
+fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
+    let lag = crosstap_protocol::messages::LagReport {
+        tap: 0,
+        silent_us: 60 * SECOND,
+        hung_up: false,
+        give_up_us: 60 * SECOND,
+    };
+    let report = Report { lags: vec![lag], ..Report::default() };
+    assert!(!voters_get_shards(&report, 5), "nodes that have never heard the tap get shards");
 }
