@@ -6,5 +6,6 @@ None failed by chance.
 |---|---|---|---|
 | c4b9eda | `the_plain_demo_reports_…` | An unknown tap had become an error, and the test still expected success | 2f84234 expects the error |
 | c4b9eda | `the_file_counts_until_a_setting_is_set` | The message for a huge duration had become "too large", and the test wants "too long" | 6b528b8; the test is unchanged |
-| c4b9eda, f6a09d0 | `the_version_ends_in_a_digest_…` | A message had changed, and the wire's digest had not | The digest was renewed, last in 015ecf1 |
+| c4b9eda, f6a09d0 | `the_version_ends_in_a_digest_…` | A message had changed, and the wire's digest had not | The digest was renewed in 015ecf1 |
 | f8e9b7c | `a_file_that_was_in_the_sink_…` | A node dated a file by its own retry, when only the answer had been lost | [In the product](bugs/late-for-a-second-upload.md), by 4cd2b45 |
+| acb450a | `bursts_that_were_always_one_way_…` | Two fixes that were made side by side disagreed on this input | ad3abca [keeps the input as an expected failure](bugs/dark-among-short-connections.md), and tests the other fix apart |

@@ -1,42 +1,32 @@
 # Every known bug
 
-The [README](../README.md#known-issues) lists those that are open and have a test that is expected to fail. This page has the rest.
+The [README](../README.md#known-issues) lists those that are open, each with a test that is expected to fail. This page has the rest.
 
-## Open, with no test
+## Seen once, or suspected
 
-These need long runs or chance, or are small, or nobody has found a way to know better. Each entry that is linked has the reasons.
+No test shows these.
 
 | | |
 |---|---|
-| A replaced voter's old process still counts for a voter that has not heard of the new address, or if it starts on an empty disk | [two leaders](bugs/replaced-voter-still-votes.md) |
-| A proxy that keeps source ports and closes all links is taken for the agent's death, so packets go to the spool | [resets](bugs/reset-taken-for-a-dead-agent.md) |
-| Nodes' marks can expire while the whole cluster is off, and a second cluster can then be founded on its sink | [marks](bugs/second-cluster-after-marks-expire.md) |
-| A leader on a nearly blocked uplink went only after 10 s in one run, and 87 records were up to 2 s late | [leader](bugs/leader-on-a-narrow-link.md) |
-| With a `max-lag` over 24 s, an agent that is paused just as it seals a batch makes its records late, and `status` counts only some | [paused](bugs/paused-as-it-seals.md) |
-| `retire-tap` can be dated further back if all agents are held up and the node has restarted | [retirement](bugs/retirement-dated-in-the-past.md) |
-| A few long connections that wake together on an idle link pass for a capture's late start, which 0.3.0 left whole | [captures](bugs/captures-that-stop-apart.md) |
-| Two early records that prove to be one connection stay two first pieces, so reports can have a few connections fewer than the records | [the record](../docs/record.md#early-records) |
-| A node that is retired while cut off never exits | [retired](bugs/retired-while-cut-off.md) |
-| In soaks of 30 minutes with faults, an agent of 12 taps grows by 20 to 30 MiB, probably in its allocator. It levelled off only in the last | [soaks](bugs/growth-in-soaks.md) |
-| A node with too little memory for a batch falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
-| If all running taps are behind the committed time, the cluster waits until they reach it | [old replays](bugs/old-replay-outnumbers-live-taps.md) |
-| `status` can count too many as late after a node's restart if the tap's agent is dead, or beside a clock that is over 0.3 s off | [sealing](bugs/late-count-after-a-stall.md), [restarts](bugs/late-count-in-a-restart-loop.md) |
-| The host's own frames still end a dark mirror's gap if the mirror is tunnelled to the host's address | [own frames](bugs/hosts-own-frames.md) |
-| After a marked step back of a capture's clock, up to 3 whole records differed in `ending`. Not traced | [clock steps](bugs/clock-steps-that-hide.md) |
-| If all of a capture's traffic moves to another tap, it can get a needless gap | [ends](bugs/ends-among-short-connections.md) |
-| What follows a partial connection's reset is whole if that connection is also evicted | [resets after a gap](bugs/after-a-partial-reset.md) |
-| One health sample from before `reset-time` can read as a gain | [two runs](bugs/samples-of-two-runs.md) |
-| After a tap changes site, `--site` by tap gives the new site the tap's earlier traffic too. `verify --extract` takes a folder inside the sink. A node without a vote passes `/health` while shards are stopped. Each was seen once | [testers](testers.md) |
-| Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
-| A data directory of an earlier release that holds no connections, with a sink on S3, shows no owner | [copies](second-look-copies.md) |
-| A flood that forges two consistent packets for each connection counts as established ones | [S2](bugs/s2-flood-of-strays.md) |
-| An agent does not notice that another host reads its spool over NFS | [agent](second-look-agent.md) |
-| The gates against the accuracy of 0209a84 and 0.3.0 fail a few cells, each by a segment or a record or two | [accuracy](../docs/accuracy.md#against-the-last-release) |
+| If the clock has gone back and all voters have lost their tenures, a process that hung through all that can outrank its successor. Reasoned, not seen | [two processes](bugs/replaced-voter-still-votes.md) |
+| A node can miss that the sink was moved in an outage, if it was idle on S3 or one write hung all through it. Reasoned, not seen | [moved sink](bugs/sink-moved-during-its-outage.md) |
+| A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
+| `resume-after-eviction` has twice had a failover of 4.8 s, where 4 s are allowed, both times on a machine with several times more work than cores | [fault test](fault-test-results.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
-| `cargo install --git` ignores the allocator's setting in `.cargo/config.toml` | [review](review-of-speed-work.md) |
+| In soaks with faults, an agent's resident memory grows by about 1 MiB a minute while its heap does not. Where that levels off was not measured | [soaks](bugs/growth-in-soaks.md) |
+
+## Limits that are not counted as bugs
+
+| | |
+|---|---|
+| Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
+| The gates against the accuracy of 0209a84 and 0.3.0 fail a few small cells | [accuracy](../docs/accuracy.md#against-the-last-release) |
+| A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
+| With a store that takes 3 s a request, a fencing makes a few records late | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
+| `cargo install --git` ignores the allocator's setting, so nodes take more memory within the same budget | [deployment](../docs/deployment.md) |
 
 These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
-certificates do not expire. Never tried: the Dockerfile, NFS, FUSE and Amazon's own S3.
+certificates do not expire. Never tried: the Dockerfile, NFS and Amazon's own S3.
 
 ## Every entry
 
@@ -135,13 +125,18 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Agents called a moved cluster's old address for ever](bugs/agents-after-all-nodes-move.md)
 - [Every bound in `tcp` and `conntrack`](bugs/bounds-of-the-tracker.md)
 - [Captures that stop or start under a second apart](bugs/captures-that-stop-apart.md)
+- [A node whose clock was a few seconds behind exported too late in a stall](bugs/clock-a-few-seconds-behind.md)
 - [Clock steps that were neither corrected nor a gap](bugs/clock-steps-that-hide.md)
+- [Large captures' clocks were compared only near their start](bugs/clocks-compared-only-at-the-start.md)
 - [A late mirror's copy of a retried SYN counted as a retransmission](bugs/copy-of-a-retried-syn.md)
 - [Frames before a failed checksum were believed](bugs/damaged-compression.md)
+- [One flipped bit in a data directory's owner file kept the node down](bugs/damaged-owner-file.md)
+- [A mirror of short connections went dark without a gap](bugs/dark-among-short-connections.md)
 - [A mirror that went dark just after its agent's restart had no gap](bugs/dark-just-after-a-restart.md)
 - [Restarting an agent ended a dark mirror's gap](bugs/darkness-and-restarts.md)
 - [Times after the year 9999 could abort a command](bugs/dates-beyond-9999.md)
 - [When all disks turn slow, one node can be fenced (open)](bugs/disks-that-all-turn-slow.md)
+- [Distant nodes caught up too slowly after a cut, and exported nothing early](bugs/distant-nodes-catch-up-late.md)
 - [Draining two of three nodes never ended](bugs/draining-two-of-three.md)
 - [A drop before the first frame hid a late start](bugs/drop-before-the-first-frame.md)
 - [A frame's drop count marked too little when several interfaces were one tap](bugs/drop-count-among-interfaces.md)
@@ -150,11 +145,20 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A capture that started late or ended early among short connections had no gap](bugs/ends-among-short-connections.md)
 - [`verify --extract` wrote its sample into the sink that it read](bugs/extract-into-the-sink.md)
 - [A slow failover made a long wait's busy connections late](bugs/failover-as-busy-connections-come-due.md)
+- [A failover between distant sites fenced healthy nodes, and the new leader stepped down](bugs/failover-between-distant-sites.md)
+- [A failover made `analyze` shift a sound clock](bugs/false-offsets-from-a-failover.md)
 - [A rotation's file that was cut before its first frame ended left no gap](bugs/file-cut-in-its-first-frame.md)
+- [`status` took a late file for one on time, after a hung sync](bugs/file-dated-before-it-appeared.md)
+- [A tap that had finished a recording was never waited for or missed again](bugs/finished-taps-in-the-next-run.md)
+- [Eleven lines of fixes could be switched off, and no test failed](bugs/fixes-that-no-test-covered.md)
+- [The cluster collapsed when the sink came back after a long outage](bugs/flood-of-reports-after-a-sink-outage.md)
+- [`report taps` booked a gap's first seconds on the next minute](bugs/gap-booked-on-the-next-minute.md)
 - [`report taps` put a gap during a sink outage in the wrong minute](bugs/gap-in-a-sink-outage.md)
-- [Descriptors and an agent's memory grew in soaks (the memory is still open)](bugs/growth-in-soaks.md)
+- [Descriptors and an agent's memory grew in soaks](bugs/growth-in-soaks.md)
 - [A guessed shift of sequence numbers counted bytes twice](bugs/guessed-shift.md)
 - [Runs of the fault test with half-working faults](bugs/half-working-runs.md)
+- [After one slow upload, a node that was cut from the sink got no help in time](bugs/head-start-after-a-slow-upload.md)
+- [A node without a vote passed `/health` while shards were stopped](bugs/health-without-a-vote.md)
 - [A live pipe that was held up gave whole wrong records](bugs/held-up-pipe.md)
 - [A host's own frames ended a dark mirror's gap, in files and pipes](bugs/hosts-own-frames.md)
 - [An interface of a large pcapng that stopped for good had no gap](bugs/interface-that-stops.md)
@@ -163,30 +167,40 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`status` could not tell a stalled tap from one that was cut off](bugs/late-count-after-a-stall.md)
 - [Records that were on time counted as late after quick restarts](bugs/late-count-in-a-restart-loop.md)
 - [`status` dated a file by its second upload](bugs/late-for-a-second-upload.md)
+- [A route change passed for a late start where ports were reused](bugs/late-start-at-a-route-change.md)
 - [A leader on a narrow link kept its office, and held up every shard](bugs/leader-on-a-narrow-link.md)
 - [An agent logged ten lines a second while a node waited to join](bugs/log-of-a-node-that-waits.md)
 - [What long runs of the property tests and the simulator found](bugs/long-property-runs.md)
 - [A retransmission that crossed two taps counted as lost between them](bugs/loss-between-taps-of-two-ttls.md)
+- [A mirror that flapped and then went dark had no gap](bugs/mirror-that-flaps.md)
+- [A tap that most nodes went on without was `live` in `status`](bugs/missing-tap-that-the-leader-hears.md)
 - [A leader's death late in a stall marked later records `tap_behind`](bugs/needless-tap-behind.md)
 - [A new cluster on an old sink changed an old minute's report](bugs/new-cluster-changes-the-past.md)
+- [New nodes that heard no tap outvoted the old ones, and were given shards](bugs/new-nodes-that-hear-no-tap.md)
 - [A node on a lossy link got its shards back over and over, and was excused while they stood still](bugs/node-on-a-lossy-link.md)
 - [A node that was started before `add-node` had answered exited](bugs/node-started-before-it-is-added.md)
 - [A retired node that woke gave agents old addresses](bugs/old-addresses-from-a-retired-node.md)
 - [A node of 0209a84 started on upgraded data](bugs/old-node-on-upgraded-data.md)
 - [A live replay of old captures stopped all commits](bugs/old-replay-outnumbers-live-taps.md)
+- [A cluster of two stops while its drained node is off (open)](bugs/one-of-two-nodes-is-off.md)
 - [Moving one of two voters stopped the cluster](bugs/one-of-two-voters-moves.md)
 - [The outbox kept the limit of a disk that was full at the start](bugs/outbox-limit-of-the-start.md)
-- [An agent that is paused as it seals a batch makes its records late (open)](bugs/paused-as-it-seals.md)
+- [An agent that is paused as it seals a batch makes its records late (the count is fixed)](bugs/paused-as-it-seals.md)
 - [`records --joined --to` left out the piece after a `fin`](bugs/piece-after-a-close.md)
+- [`report taps` gave 0 drops for a pipe that had not told any](bugs/pipe-drops-read-as-zero.md)
 - [A pipe's agent went by its file's `max-lag`](bugs/pipe-ignored-max-lag-in-force.md)
+- [A live pipe whose clock was a little behind gave whole wrong records](bugs/pipe-with-a-slow-clock.md)
 - [Promises that had become weaker since 0209a84](bugs/promises-that-had-become-weaker.md)
-- [A quiet pipe's agent is given up on before `max-lag` is over](bugs/quiet-pipe-has-less-than-max-lag.md)
+- [A proxy that kept source ports passed for the agent's host](bugs/proxy-that-keeps-ports.md)
+- [A quiet pipe's agent was given up on before `max-lag` was over](bugs/quiet-pipe-has-less-than-max-lag.md)
 - [Retransmissions with random IP IDs passed for copies](bugs/random-ip-ids.md)
+- [A tap that was fed again after Ctrl-C stopped all commits for good](bugs/refeed-after-an-announced-end.md)
+- [A recording's refused first packets left no gap](bugs/refused-start-of-a-recording.md)
 - [Packets were refused within `max-lag`](bugs/refused-within-max-lag.md)
 - [A replaced node that woke kept its successor from having shards](bugs/replaced-node-wakes.md)
 - [A replaced voter that woke still voted, so a cut gave two leaders](bugs/replaced-voter-still-votes.md)
 - [A tap that was cut off by resets was taken for dead](bugs/reset-taken-for-a-dead-agent.md)
-- [A node that is retired while it is cut off never exits (open)](bugs/retired-while-cut-off.md)
+- [A node that was retired while it was cut off never exited](bugs/retired-while-cut-off.md)
 - [A tap could be retired as of a time long past](bugs/retirement-dated-in-the-past.md)
 - [The capture rings could overflow in a pause shorter than `max-lag`, at any rate](bugs/ring-shorter-than-max-lag.md)
 - [A complete rotation that changes file in a long pause was partial](bugs/rotation-in-a-pause.md)
@@ -198,15 +212,25 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Seed 4340618: a give-up that the simulator called needless](bugs/seed-4340618.md)
 - [Seed 4501049: a record named a tap that had long ceased to hold it up](bugs/seed-4501049.md)
 - [Seed 4640180: the simulator held records to a timeout that was ordered after them](bugs/seed-4640180.md)
+- [In a rolling move away from a sink that was down, the last node published there](bugs/sink-moved-during-its-outage.md)
+- [A node that was away while the sink was moved published to the old one](bugs/sink-moved-while-a-node-is-away.md)
+- [`--site` gave a site what its tap had seen at another](bugs/site-given-a-moved-taps-traffic.md)
 - [`--site` denied a site that `--by site` showed](bugs/site-that-a-tap-has-left.md)
 - [A node whose clock was behind exported nothing early in a stall](bugs/slow-clock-without-a-vote.md)
 - [One stutter slowed fencing for a minute](bugs/slow-fencing-after-a-stutter.md)
+- [A slow name look-up stopped all new links](bugs/slow-name-look-up.md)
+- [A small node among large ones passes its budget after a failover](bugs/small-node-among-large.md)
+- [An agent did not notice a reader of its spool on another host](bugs/spool-read-over-nfs.md)
 - [`analyze` merged the spools of taps whose names have a dot](bugs/spools-of-dotted-names.md)
+- [A single voter that was given a stale log blamed the network](bugs/stale-log-for-a-single-voter.md)
 - [A failover took 4.2 s after a leader's second term](bugs/stale-stutter.md)
 - [Restarting the pipe agent of a standby link made it missing for good](bugs/standby-pipe-dark-for-good.md)
-- [Two of 12,000 new seeds fail (open)](bugs/two-seeds-that-fail.md)
+- [A third site that had yet to start let one full disk stop all commits](bugs/third-site-yet-to-start.md)
+- [Two early records of one connection are two first pieces](bugs/two-early-records-of-one-connection.md)
+- [Two of 12,000 new seeds failed](bugs/two-seeds-that-fail.md)
 - [Two taps with the same wrong clock outvoted a new lone node](bugs/two-wrong-taps-and-a-lone-node.md)
 - [A file could be acknowledged in a folder that was not durable](bugs/unsynced-sink-folder.md)
 - [`verify --gaps` failed sound records](bugs/verify-gaps-false-alarm.md)
+- [The SQL views counted a connection twice while the sink grew](bugs/views-on-a-running-sink.md)
 - [`init` put three of five voters in one of three sites](bugs/voters-in-one-site.md)
 - [A node's window was taken for a tap's narrow link](bugs/window-taken-for-a-narrow-link.md)

@@ -1,7 +1,30 @@
-# What independent testers found in 0.3.0, and in its fixes
+# What independent testers found
 
 Each tester was a model that wrote none of the code. It had the brief, the promises and the list of known bugs, and one part of the system. A find had to
 repeat on the unchanged programs, as separate processes, and vanish without its trigger. Each has a file in [bugs/](known-bugs.md).
+
+## In 0.4.0, and in its fixes
+
+| Part | Finds | The worst |
+|---|--:|---|
+| The cluster, and [every promise](promise-check-of-0.5.0.md) | 8 | The cluster collapsed after a long sink outage |
+| Agents, captures, the sink and its readers | 10 | A finished tap's absence marked nothing |
+| The operator's tools | 6 | A node that was away published to a sink that had been left |
+| Fixes of 0.4.0 that had only been read, or not at all | 4 | An early end in a pause went unmarked. Of 82 key lines that it switched off, [11 had no test](bugs/fixes-that-no-test-covered.md) |
+| Fixes in Raft and placement | 4 | Three were new: one lost acknowledged packets |
+| Fixes in captures and recordings | 4 | Three were new: one shifted a sound capture's clock |
+| Fixes in agents and reports | 5 | Four were new: `analyze` could not open a spool of many files |
+| Fixes in deadlines and `retire-tap` | 4 | All were new, and [that fix was undone](bugs/retirement-dated-in-the-past.md) |
+| The second round of fixes | 4 | Three were new, and small |
+
+Those testers also read every test that a fix had changed. They found these weaker than before:
+
+- Seed 4000928 with batches of 250 ms is now expected to fail. It had passed through an allowance that hid [an open bug](bugs/refused-within-max-lag.md), and that is gone:
+  the simulator reports such records again, as `LateForASite`.
+- The input of `bursts_that_were_always_one_way_…` is [now expected to fail](bugs/dark-among-short-connections.md), for the sake of a fix of wrong whole records.
+- `a_quiet_pipes_agent_can_stall_…` [could not pass as it was](bugs/quiet-pipe-has-less-than-max-lag.md), and `nor_does_a_replaced_voter_…` tries one commit in place of twelve.
+
+## In 0.3.0, and in its fixes
 
 | Part | Finds | The worst |
 |---|--:|---|
@@ -19,21 +42,21 @@ repeat on the unchanged programs, as separate processes, and vanish without its 
 
 Every tester found something, so more bugs are likely, above all in how missing time is inferred from capture files and pipes.
 
-## Fixes that were undone
+### Fixes that were undone
 
 - [Null counts after an unsure D-SACK](bugs/w5-dsack-of-several-segments.md) took other connections' loss out of reports.
 - [Taking a pause at a change of file for no gap](bugs/rotation-in-a-pause.md) hid a missing file.
 - [Asking for one disk while several nodes drain](bugs/draining-two-of-three.md) could lose data.
 
-## Changed tests
+### Changed tests
 
 The testers of the fixes read every test and check that a fix had changed, and accepted all but these:
 
 - `a_long_site_cut_keeps_the_deadline_with_a_long_max_lag` was right, and the simulator's `Late` check with it. Both passed only because packets were
-  [refused](bugs/refused-within-max-lag.md). The test is now expected to fail, and the check excuses that case.
+  [refused](bugs/refused-within-max-lag.md). The test is now expected to fail, and in 0.4.0 the check excused that case.
 - `a_voter_is_reached_at_its_new_address` was not wrong. It [now restarts the node with its new file](bugs/replaced-voter-still-votes.md), as the manual says.
-- An allowance for [seed 1710092](bugs/seed-1710092.md) was too wide, and was replaced. That for [seed 4640180](bugs/seed-4640180.md) is wider than needed, but no wider than in 0.3.0.
+- An allowance for [seed 1710092](bugs/seed-1710092.md) was too wide, and was replaced. That for [seed 4640180](bugs/seed-4640180.md) was wider than needed, until 0.5.0.
 
 ## Not tried
 
-This kernel has no netem, so nothing ran with delay or jitter between nodes. Nor did anything run on real capture cards, systemd, Docker or a real lifecycle rule.
+This kernel has no netem. Testers of 0.4.0 made their own delay line, but nothing ran with jitter between nodes, or on real capture cards, systemd, Docker or a real lifecycle rule.
