@@ -2,6 +2,24 @@
 
 Each file in [bugs/](known-bugs.md) has its own cost. This is the sum.
 
+## From 0.4.0 to 0.5.0
+
+`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. No difference shows.
+
+| | 894241f | da61a8e |
+|---|--:|--:|
+| M packets per CPU-second | 4.05, 4.53, 4.21 | 4.47, 4.53, 4.22 |
+| resident bytes per connection | 438 to 452 | 435 to 461 |
+| worst delay, s | 19.7 | 19.7 |
+
+- `analyze` takes over a third longer on large sets of several taps, [for one more reading](bugs/clocks-compared-only-at-the-start.md).
+- A node's start can take up to 3 s longer if an address is silent. It gets no first shard until it has heard the taps.
+- A node publishes nothing for a write and a read of its mark after a fencing, or after the sink has failed for 5 s.
+- A node that is stalled at an election is fenced 3 s later.
+- A further recording of only some taps waits for `max-lag`, and is partial.
+- Short connections that cease on a silent link, and some pipes that do not flush, now have a needless gap.
+- The wire has changed. The Raft log has two new kinds of entry, and a data directory two new files.
+
 ## From 0.3.0 to 0.4.0
 
 `crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. No difference shows.
