@@ -20,7 +20,7 @@ No test shows these.
 | | |
 |---|---|
 | Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
-| The gates against the accuracy of 0209a84 and 0.3.0 fail a few small cells | [accuracy](../docs/accuracy.md#against-the-last-release) |
+| The gates against the accuracy of 0209a84 and 0.3.0 fail a few cells: small ones, and those of [moved routes](bugs/late-start-at-a-route-change.md) | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
 | With a store that takes 3 s a request, a fencing makes a few records late | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
 | `cargo install --git` ignores the allocator's setting, so nodes take more memory within the same budget | [deployment](../docs/deployment.md) |
@@ -167,7 +167,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`status` could not tell a stalled tap from one that was cut off](bugs/late-count-after-a-stall.md)
 - [Records that were on time counted as late after quick restarts](bugs/late-count-in-a-restart-loop.md)
 - [`status` dated a file by its second upload](bugs/late-for-a-second-upload.md)
-- [A route change passed for a late start where ports were reused](bugs/late-start-at-a-route-change.md)
+- [A route change passes for a late start where ports are reused (open)](bugs/late-start-at-a-route-change.md)
 - [A leader on a narrow link kept its office, and held up every shard](bugs/leader-on-a-narrow-link.md)
 - [An agent logged ten lines a second while a node waited to join](bugs/log-of-a-node-that-waits.md)
 - [What long runs of the property tests and the simulator found](bugs/long-property-runs.md)

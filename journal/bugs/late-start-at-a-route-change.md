@@ -1,21 +1,21 @@
-# A route change passed for a late start where ports were reused
+# A route change passes for a late start where ports are reused (open)
 
-**Found by** the accuracy gate. 0.4.0 had it, and 0.3.0 did not.
+**Found by** the accuracy gate. 0.4.0 brought it.
 
 **How it showed.** In `captures RouteChange`, 1,938 connections had no single whole record, for 1,200 before. In three runs of `nat-port-reuse`, a tap that the route moved to was said to start 5.5 s late.
 
 **Cause.** The new tap shows the rest of a connection without its opening. `census.rs` joined that rest to the next connection on the same ports. Both then seemed to lack acknowledged bytes, just before the tap's start.
 
-**Fix.** A SYN ends such a rest. The rest joins the opening from which its numbers go on, within 16 MiB, or else is left out. All cells of that case are again those of 0.3.0.
+**A fix that was undone.** In 017ebbc a SYN ended such a rest. The rest joined the opening from which its numbers go on, or else was left out. All cells of that case were
+again those of 0.3.0. But an independent tester of the fix showed that real late starts then passed where ports are reused: in 13 of 1,840 random sets, against 264
+that got better. Whole records that are wrong are worse than needless marks. It also marked some sound sets that had been whole.
 
 **Wrong guess.** The capture seemed to lack packets at the move, which would have made the mark right.
 
-**Cost.** A few more bytes for each sampled connection. Speed was not measured.
-
-**Still open.** Two older rules in `coverage.rs` also take such a move for a late start, as in 0.3.0. Both only mark records needlessly. No fix was tried.
+**Siblings.** Two older rules in `coverage.rs` also take such a move for a late start, as in 0.3.0. Both only mark records needlessly. No fix was tried.
 
 - Lone resets at the new tap count as connections that it joined, and can outvote those that moved. The gate's other four marked runs, of `asymmetric-clean`, have such lone closing packets.
 - If the new tap shows only ACKs, and every port is opened anew, its traffic passes for a scan that it joined.
 
-**Tests.** In `crates/analyze`: `ends::routes_that_move_to_new_taps_…`, seen to fail without the fix. It and `ends::a_late_start_shows_though_every_port_…` check that real late starts are still marked.
-Expected failures: `ends::lone_resets_at_a_tap_…` and `ends::acks_that_move_to_a_new_tap_…`.
+**Tests.** In `crates/analyze`: `ends::routes_that_move_to_new_taps_…` is expected to fail. It and `ends::a_late_start_shows_though_every_port_…` check that real late starts are still marked.
+Further expected failures: `ends::lone_resets_at_a_tap_…` and `ends::acks_that_move_to_a_new_tap_…`.

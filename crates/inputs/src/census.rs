@@ -17,8 +17,6 @@ const CONNECTIONS: usize = 1 << 15;
 const MIN_CONNECTIONS: usize = 1 << 10;
 /// One explanation is believed once it is this many times as likely as the other.
 const ODDS: f64 = 10_000.0;
-/// The rest of a connection is taken to lie within this many bytes of its opening.
-const MAX_REST_BYTES: u32 = 1 << 24;
 
 pub struct Census {
     /// Those that show one opening, within the time of the captures.
@@ -68,10 +66,6 @@ struct Sent {
 struct Use {
     /// The sequence number of the client's SYN, which a SYN-ACK tells too.
     opening: Option<u32>,
-    /// The sequence and acknowledgement numbers of its first packet. One of them is the client's.
-    numbers: [u32; 2],
-    /// It showed no opening, and then the ports were opened anew.
-    is_rest: bool,
     first_us: u64,
     last_us: u64,
     sides: [Sent; 2],
@@ -102,15 +96,6 @@ impl Sent {
     }
 }
 
-impl Use {
-    /// The opening from which its numbers go on.
-    fn nearest_of(&self, openings: &[u32]) -> Option<u32> {
-        let distances = |&opening: &u32| self.numbers.map(|number| (number.wrapping_sub(opening), opening));
-        let (distance, opening) = openings.iter().flat_map(distances).min()?;
-        (distance < MAX_REST_BYTES).then_some(opening)
-    }
-}
-
 impl Count {
     fn of(tap: &CapturedTap, max_connections: usize) -> Count {
         let mut count =
@@ -136,11 +121,8 @@ impl Count {
             let is_over = |known: &Use| {
                 is_syn && known.sides[sender as usize].syn.is_some_and(|syn| syn != brief.seq())
             };
-            if let Some(known) = uses.last_mut() {
-                known.is_rest = is_syn && known.opening.is_none();
-            }
-            if uses.last().is_none_or(|known| known.is_rest || is_over(known)) {
-                uses.push(Use { first_us: time_us, numbers: [brief.seq(), brief.ack], ..Use::default() });
+            if uses.last().is_none_or(is_over) {
+                uses.push(Use { first_us: time_us, ..Use::default() });
                 self.uses += 1;
             }
             if let Some(current) = uses.last_mut() {
@@ -171,11 +153,6 @@ impl Connection {
 
     /// Those of one pair of addresses and ports. Several can be told apart only if each tap shows their openings.
     fn all_of((hash, mut uses): (u64, Vec<(usize, Use)>)) -> Vec<Connection> {
-        let openings = Vec::from_iter(uses.iter().filter_map(|(_, own)| own.opening));
-        for (_, rest) in uses.iter_mut().filter(|(_, own)| own.is_rest) {
-            rest.opening = rest.nearest_of(&openings);
-        }
-        uses.retain(|(_, own)| !own.is_rest || own.opening.is_some());
         let single = Connection::of(hash, &uses);
         if single.has_one_opening() || uses.iter().any(|(_, own)| own.opening.is_none()) {
             return vec![single];

@@ -472,6 +472,7 @@ fn on_few_ports() -> (Vec<Frame>, Vec<Frame>) {
 }
 
 #[test]
+#[should_panic(expected = "a complete capture has partial records")]
 fn routes_that_move_to_new_taps_are_no_gap_though_ports_are_reused() {
     let ((clients, servers), long) = (on_few_ports(), split(&download(1, 0, 200, 100_000)));
     let (clients, servers) = (merged(&clients, &long.0), merged(&servers, &long.1));
