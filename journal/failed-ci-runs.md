@@ -9,3 +9,4 @@ None failed by chance.
 | c4b9eda, f6a09d0 | `the_version_ends_in_a_digest_…` | A message had changed, and the wire's digest had not | The digest was renewed in 015ecf1 |
 | f8e9b7c | `a_file_that_was_in_the_sink_…` | A node dated a file by its own retry, when only the answer had been lost | [In the product](bugs/late-for-a-second-upload.md), by 4cd2b45 |
 | acb450a | `bursts_that_were_always_one_way_…` | Two fixes that were made side by side disagreed on this input | ad3abca [keeps the input as an expected failure](bugs/dark-among-short-connections.md), and tests the other fix apart |
+| da61a8e | `a_tap_is_retired_only_once_…` | It tested the wait in `retire-tap`, which [had been undone](bugs/retirement-dated-in-the-past.md) | `a_tap_is_not_retired_while_the_cluster_trails_it_…` tests the refusal that is back in its place |

@@ -212,24 +212,20 @@ fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
 }
 
 #[test]
-fn a_tap_is_retired_only_once_the_cluster_has_got_as_far_as_the_order() {
+fn a_tap_is_not_retired_while_the_cluster_trails_it_by_over_a_minute() {
     let [batch, max_lag] = [250, 600_000].map(Duration::from_millis);
     let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
-    let mut rig = Rig::with_settings(1, &["a", "b"], settings);
-    let start = |rig: &Rig, name| {
-        let command = format!("tap --name {name} --read - --live");
-        let mut tap = Job::start(rig.command(&command).stdin(Stdio::piped()));
-        let mut pipe = tap.process.take_stdin().unwrap();
-        pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
-        (tap, pipe)
+    let mut rig = Rig::with_settings(1, &["a"], settings);
+    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+    let mut pipe = tap.process.take_stdin().unwrap();
+    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
+    succeed(&mut rig.command("admin add-tap b --site main"));
+    let trails = |status: &crosstap_protocol::status::Status| {
+        status.taps[0].watermark_us > Some(status.committed_us + 62_000_000)
     };
-    let _a = start(&rig, "a");
-    rig.cluster.wait_for("hear a", LIMIT, |status| status.taps[0].state == TapState::Live).unwrap();
-    let mut order = Job::start(&mut rig.command("admin retire-tap a"));
-    std::thread::sleep(Duration::from_secs(2));
-    assert!(order.is_running(), "nothing is committed without b");
-    let _b = start(&rig, "b");
-    order.succeeds();
+    rig.cluster.wait_for("wait for b", 2 * LIMIT, trails).unwrap();
+    fail_with(&mut rig.command("admin retire-tap a"), "would pass for whole without a");
 }
 
 #[test]
