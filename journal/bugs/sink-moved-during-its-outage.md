@@ -19,5 +19,9 @@ A write of the mark that hangs holds up the node's publishing, on S3 until `AWS_
 **What it cannot see.** A node that did not notice the outage does not ask, such as an idle one on S3. A write that hung all through it lands in the old sink. Both are forms of the open races
 in the other entry, as is a node that gets no answer.
 
+**Still open.** A tester of the fix let the old sink return when one node of three had moved. The other two confirmed each other, and 44,741 of 282,275 packets
+did not reach the new sink. The moved node exits. These nodes see just what they would if one had been given a wrong sink, and must then go on.
+`a_sink_that_only_some_nodes_have_left_in_its_outage_…` is expected to fail.
+
 **Tests.** `a_node_publishes_nothing_to_a_sink_that_the_others_left_…` in `crates/cli`, which fails with the old program, and `agreement::tests` in `crates/node`.
 The tester's script now finds every packet in the new sink.

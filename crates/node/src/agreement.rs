@@ -60,6 +60,18 @@ mod tests {
         }
     }
 
+    /// An open bug: see journal/bugs/sink-moved-during-its-outage.md.
+    #[test]
+    #[should_panic(expected = "the nodes that have not moved confirm each other")]
+    fn a_sink_that_only_some_nodes_have_left_in_its_outage_gets_no_records() {
+        let [unmoved, moved] = [true, false].map(|sees_mark| Answer { sees_mark, is_sure: true });
+        assert_ne!(
+            judge_return(&[unmoved, moved]),
+            Verdict::Shared,
+            "the nodes that have not moved confirm each other"
+        );
+    }
+
     #[test]
     fn silence_proves_nothing_and_a_few_wrong_nodes_do_not_convince_each_other() {
         let [sees, lacks] = [true, false].map(|sees_mark| Answer { sees_mark, is_sure: false });
