@@ -227,6 +227,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Restarting the pipe agent of a standby link made it missing for good](bugs/standby-pipe-dark-for-good.md)
 - [A third site that had yet to start let one full disk stop all commits](bugs/third-site-yet-to-start.md)
 - [Two early records of one connection are two first pieces](bugs/two-early-records-of-one-connection.md)
+- [Two simulator seeds in which `status` shows too little lateness (open)](bugs/two-seeds-that-count-too-little.md)
 - [Two of 12,000 new seeds failed](bugs/two-seeds-that-fail.md)
 - [Two taps with the same wrong clock outvoted a new lone node](bugs/two-wrong-taps-and-a-lone-node.md)
 - [A file could be acknowledged in a folder that was not durable](bugs/unsynced-sink-folder.md)

@@ -130,3 +130,16 @@ fn the_promises_hold_if_stores_outlast_short_cuts() {
         check_scenario(&Scenario { stores_outlast_cuts: true, ..Scenario::from_seed(seed) });
     }
 }
+
+/// This and the next are open: see journal/bugs/two-seeds-that-count-too-little.md.
+#[test]
+#[should_panic(expected = "UncountedLateness")]
+fn all_late_records_are_counted_if_timeouts_are_shortened_in_a_sink_outage() {
+    check([4_801_121].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "UncountedLateness")]
+fn the_worst_delay_is_right_after_a_lone_node_has_died_with_its_agents() {
+    check([801_595].into_iter());
+}
