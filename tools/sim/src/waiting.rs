@@ -424,3 +424,13 @@ fn taps_are_answered_within_4_s_of_a_distant_leaders_death() {
     let stop_us = longest_stop_us(&[(Kind::Kill, None, 30, 60)]);
     assert!(stop_us <= 4 * SECOND, "taps wait over 4 s for their answers: {stop_us} us");
 }
+
+#[test]
+fn a_node_that_restarts_in_a_stall_exports_early_though_that_tap_was_once_given_up_on() {
+    for node in [None, Some(2)] {
+        let stall = |at, length| fault(&(Kind::TapStall, Some(0), at, length));
+        let kill = Fault { at_us: 75_800 * MILLISECOND, ..fault(&(Kind::Kill, node, 0, 1)) };
+        let outcome = play_faults(DEFAULT_MAX_LAG_US, vec![stall(15, 28), stall(75, 20), kill]);
+        assert_eq!(outcome.late_records, 0, "{node:?}");
+    }
+}

@@ -466,7 +466,12 @@ impl LagTracker {
     fn note_pass(&mut self, cluster: &ClusterState, position_us: u64, now: SteadyTime) {
         let Some(present) = self.present else { return };
         let taps = self.taps.iter().zip(cluster.taps.iter());
-        let slowest_us = taps.filter_map(|(lag, tap)| lag.reach_us(tap)).min();
+        // An old give-up says nothing of where a tap stands that this process has not heard.
+        let lowest_us = cluster.lowest_position_us();
+        let reach_us = |(lag, tap): (&TapLag, &Tap)| {
+            lag.reach_us(tap).map(|us| if lag.watermark.is_none() && us < lowest_us { 0 } else { us })
+        };
+        let slowest_us = taps.filter_map(reach_us).min();
         let capture_us = slowest_us.unwrap_or(present.advanced_to(now));
         let was_outrun = std::mem::replace(&mut self.is_outrun, capture_us < position_us);
         if capture_us > self.passes.back().map_or(0, |pass| pass.observation.capture_us) {
