@@ -13,7 +13,10 @@ The tester's pauses of 22.5, 23 and 23.5 s now lose no packet. 0.4.0 lost the co
 
 **The wrong guess** was that any allowance would delay all records after a tap's failure. It need not lengthen the wait for a silent tap.
 
-**Cost.** A number more in each heartbeat. A pipe or card that is heard, and keeps falling behind, is given up on up to 3 s later. A node that has restarted and has not heard the tap
+**The fix caused a bug**, which the reproduction of [L9](l9-narrow-link.md) showed. A busy pipe on a narrow link was given up on only once the cluster trailed by 25 s, not 17,
+since part of its backlog is excused anyway. A busy pipe now asks for no allowance (`only_a_pipe_that_is_not_busy_…`), and four runs were as with 0.4.0.
+
+**Cost.** A number more in each heartbeat. A quiet pipe or a card that is heard, and keeps falling behind, is given up on up to 3 s later. A node that has restarted and has not heard the tap
 does not know its delay. The pause is still [a gap](drops-behind-a-backlog.md). No real network card was tried.
 
 **Tests.** `a_tap_whose_source_makes_it_trail_is_waited_for_…` in `crates/cluster` failed on the old code. `pipe_pace::tests::a_quiet_pipes_agent_can_stall_…` in `crates/agent` checks that a pipe asks for enough.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::holdback::Holdback;
 use super::pipe_clock::PipeClock;
-use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress, SOURCE_DELAY_US};
+use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress, source_delay_us};
 use super::recording::Capture;
 use crate::shared::{Delivery, Shared};
 
@@ -201,7 +201,9 @@ impl LiveFeed {
         if pace.was_held_up(now_us, slicing.max_skew_us) || self.pipe_clock.is_behind() {
             self.handle_loss(now_us);
         }
-        let progress = pace.handle_round(now_us, self.guard.is_busy());
+        let is_busy = self.guard.is_busy();
+        self.shared.state.lock().buffer.source_delay_us = source_delay_us(is_busy);
+        let progress = pace.handle_round(now_us, is_busy);
         let time_us = match progress {
             Progress::Unknown => return,
             Progress::Reached(time_us) => time_us,
@@ -307,7 +309,6 @@ pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> 
         "a pipe may not tell in time what its capture drops, so records may lack packets without being partial; \
          use --interface if you can"
     );
-    shared.state.lock().buffer.source_delay_us = SOURCE_DELAY_US;
     if pipe.may_have_statistics() {
         feed.holdback = Holdback::new(PIPE_DELAY_US);
     }

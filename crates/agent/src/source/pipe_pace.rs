@@ -9,7 +9,7 @@ pub(super) const PIPE_DELAY_US: u64 = 2 * SECOND;
 const ASLEEP_US: u64 = SECOND / 2;
 const CATCH_UP_US: u64 = SECOND;
 /// What the nodes are asked to allow for those two.
-pub(super) const SOURCE_DELAY_US: u64 = PIPE_DELAY_US + CATCH_UP_US;
+const SOURCE_DELAY_US: u64 = PIPE_DELAY_US + CATCH_UP_US;
 /// Frames are regular once they have come for `REGULAR_US` with no pause longer than `PAUSE_US`.
 const PAUSE_US: u64 = 5 * SECOND;
 const REGULAR_US: u64 = 30 * SECOND;
@@ -120,6 +120,11 @@ impl PipePace {
             Progress::Reached(awaited_us.min(due_us))
         }
     }
+}
+
+/// A busy pipe's watermark follows its frames. An allowance would only put off the give-up if its link is too narrow.
+pub(super) fn source_delay_us(is_busy: bool) -> u64 {
+    if is_busy { 0 } else { SOURCE_DELAY_US }
 }
 
 #[cfg(test)]
@@ -247,5 +252,10 @@ mod tests {
         let pace = &mut PipePace::new(2 * SECOND, 24 * SECOND, us(3_600_000));
         pace.handle_frame(us(0));
         assert_eq!(silence(pace, 3_600_000..3_600_021), Overdue(us(3_598_020)));
+    }
+
+    #[test]
+    fn only_a_pipe_that_is_not_busy_asks_for_more_than_max_lag() {
+        assert_eq!([true, false].map(source_delay_us), [0, PIPE_DELAY_US + CATCH_UP_US]);
     }
 }
