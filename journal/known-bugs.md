@@ -200,6 +200,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A replaced node that woke kept its successor from having shards](bugs/replaced-node-wakes.md)
 - [A replaced voter that woke still voted, so a cut gave two leaders](bugs/replaced-voter-still-votes.md)
 - [A tap that was cut off by resets was taken for dead](bugs/reset-taken-for-a-dead-agent.md)
+- [A node that restarted in a stall exported nothing early, if that tap had once been given up on](bugs/restart-in-a-stall-after-a-give-up.md)
 - [A node that was retired while it was cut off never exited](bugs/retired-while-cut-off.md)
 - [A tap could be retired as of a time long past](bugs/retirement-dated-in-the-past.md)
 - [The capture rings could overflow in a pause shorter than `max-lag`, at any rate](bugs/ring-shorter-than-max-lag.md)

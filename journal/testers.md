@@ -17,6 +17,7 @@ repeat on the unchanged programs, as separate processes, and vanish without its 
 | Fixes in deadlines and `retire-tap` | 4 | All were new, and [that fix was undone](bugs/retirement-dated-in-the-past.md) |
 | The second round of fixes | 4 | Three were new, and small |
 | The last fixes in the cluster | 1 | None was new. A moved sink is noticed only once most nodes have moved |
+| Every promise again | 1 | A node that restarted in a stall exported nothing early |
 | The last fixes in captures | 2 | Both were new, and [that fix was undone](bugs/late-start-at-a-route-change.md) |
 
 Those testers also read every test that a fix had changed. They found these weaker than before:
