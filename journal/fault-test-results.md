@@ -402,3 +402,16 @@ Before the fixes, 1,200 seeds had found 5,000,044, and three that the new check 
 ## At b578988
 
 All 93 scenarios passed in one run, 36 side by side on 22 otherwise idle cores.
+
+## For 0.5.0
+
+| Build | Machine | Passed |
+|---|---|---|
+| dd54e17 | 14 side by side, beside CI and other work, at a load of 180 on 32 cores | 93 of 94 |
+| 8e587fd | 32 side by side, with little else running | all 94 |
+
+The one failure was `Failover` in `resume-after-eviction`: 4.8 s. The logs show an election after 1.2 s and the shards moved after 1.9 s, so loading and the first
+commit took the rest. That fits the full cores, but does not prove it. In the second run that failover took 2.5 s.
+
+Of 10,200 new simulator seeds at 8e587fd, nine fail. Seven are the [open bug of long site cuts](bugs/refused-within-max-lag.md), and [two](bugs/two-seeds-that-count-too-little.md)
+are not traced. The tracker's property tests pass with 2,000 seeds each, at 017ebbc.
