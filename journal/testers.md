@@ -18,6 +18,7 @@ repeat on the unchanged programs, as separate processes, and vanish without its 
 | The second round of fixes | 4 | Three were new, and small |
 | The last fixes in the cluster | 1 | None was new. A moved sink is noticed only once most nodes have moved |
 | Every promise again | 1 | A node that restarted in a stall exported nothing early |
+| The two fixes after that | 1 | A busy pipe that has just fallen silent has less than `max-lag`, as in 0.4.0 |
 | The last fixes in captures | 2 | Both were new, and [that fix was undone](bugs/late-start-at-a-route-change.md) |
 
 Those testers also read every test that a fix had changed. They found these weaker than before:

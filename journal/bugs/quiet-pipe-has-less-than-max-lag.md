@@ -16,6 +16,10 @@ The tester's pauses of 22.5, 23 and 23.5 s now lose no packet. 0.4.0 lost the co
 **The fix caused a bug**, which the reproduction of [L9](l9-narrow-link.md) showed. A busy pipe on a narrow link was given up on only once the cluster trailed by 25 s, not 17,
 since part of its backlog is excused anyway. A busy pipe now asks for no allowance (`only_a_pipe_that_is_not_busy_…`), and four runs were as with 0.4.0.
 
+**Still open.** A tester of that change found that a busy pipe which has been silent for a few seconds trails like a quiet one, but has no allowance. A pause of 23 s
+then had about 3,900 packets refused, as in 0.4.0; one of 22 s had none. Going by the latest frame's age would help after 6 s of silence, but after 4 s the
+first fix refused them too. It was not tried. `a_busy_pipe_that_has_just_fallen_silent_…` is expected to fail.
+
 **Cost.** A number more in each heartbeat. A quiet pipe or a card that is heard, and keeps falling behind, is given up on up to 3 s later. A node that has restarted and has not heard the tap
 does not know its delay. The pause is still [a gap](drops-behind-a-backlog.md). No real network card was tried.
 

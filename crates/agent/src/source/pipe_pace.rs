@@ -258,4 +258,18 @@ mod tests {
     fn only_a_pipe_that_is_not_busy_asks_for_more_than_max_lag() {
         assert_eq!([true, false].map(source_delay_us), [0, PIPE_DELAY_US + CATCH_UP_US]);
     }
+
+    /// An open bug: see journal/bugs/quiet-pipe-has-less-than-max-lag.md.
+    #[test]
+    #[should_panic(expected = "the tap is over max-lag behind when it wakes")]
+    fn a_busy_pipe_that_has_just_fallen_silent_can_stall_for_nearly_max_lag() {
+        let mut pace = PipePace::new(2 * SECOND, 24 * SECOND, us(0));
+        let rounds = (0..=6000).step_by(20).map(|ms| pace.handle_round(us(ms), true));
+        let Some(Progress::Reached(watermark_us)) = rounds.last() else { panic!("it has no watermark") };
+        let woke_us = us(6000) + pace.max_lag_us - SECOND;
+        assert!(
+            woke_us - (watermark_us + source_delay_us(true)) <= pace.max_lag_us,
+            "the tap is over max-lag behind when it wakes"
+        );
+    }
 }
