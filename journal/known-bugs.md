@@ -1,6 +1,6 @@
 # Every known bug
 
-The [README](../README.md#known-issues) lists those that are open, each with a test that is expected to fail. This page has the rest.
+The [README](../README.md#known-issues) lists those that are open, all but four with a test that is expected to fail. This page has the rest.
 
 ## Seen once, or suspected
 
@@ -22,7 +22,6 @@ No test shows these.
 | Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
 | The gates against the accuracy of 0209a84 and 0.3.0 fail a few cells: small ones, and those of [moved routes](bugs/late-start-at-a-route-change.md) | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
-| With a store that takes 3 s a request, a fencing makes a few records late | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
 | `cargo install --git` ignores the allocator's setting, so nodes take more memory within the same budget | [deployment](../docs/deployment.md) |
 
 These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
