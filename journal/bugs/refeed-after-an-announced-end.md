@@ -11,9 +11,8 @@ send.
 **Fix.** If the earlier feed's agent is not connected, the new one takes over as if no end had been announced. While it is connected, the new one
 still waits its turn.
 
-**Cost.** As in any takeover, what the cluster had of the earlier feed is refused to the new one, whose agent then exits with an error. A
-tester of the fix showed that an agent which is paused until its links time out counts as gone too, if another is waiting for its tap. The records
-are then partial.
+**Cost.** As in any takeover, what the cluster had of the earlier feed is refused to the new one, whose agent then exits with an error.
+The fix also let a waiting agent [take over from a paused one](paused-recording-taken-over.md).
 
 **Tests.** `a_recording_takes_over_from_one_that_was_killed_after_it_had_read_to_its_end` hung before the fix.
 `a_recording_waits_for_the_rest_of_its_predecessor_only_while_that_has_an_agent`.

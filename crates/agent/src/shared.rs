@@ -248,6 +248,12 @@ impl Shared {
         if let ToTap::Welcome { max_lag_us, .. } = message {
             state.max_lag_us = Some(max_lag_us);
         }
+        if matches!(message, ToTap::Queued) && !state.buffer.is_queued() {
+            tracing::info!(
+                tap = self.name,
+                "waiting for the tap's earlier agent to finish; if that is lost for good, start this one again"
+            );
+        }
         state.buffer.handle_message(node, message);
         self.collect_acks(state);
         if wakes {

@@ -64,15 +64,23 @@ pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
         () = expire => (false, Ok(())),
     };
     let by_agent = reader.is_finished() || is_closed_by_host(is_drained, &result, is_direct);
-    node.input(Input::TapClosed { link: id, by_agent });
+    let by_peer = is_closed(is_drained, &result) || error_kind(&result) == Some(ErrorKind::ConnectionReset);
+    node.input(Input::TapClosed { link: id, by_agent, by_peer });
     result
 }
 
 /// Whether the agent's host has closed a link, as it does for a dying process. A reset is no such sign, since a firewall
 /// sends those for a live agent. Nor is the close of a link that is not direct: the proxy may have stopped.
 fn is_closed_by_host(is_drained: bool, result: &anyhow::Result<()>, is_direct: bool) -> bool {
-    let kind = result.as_ref().err().and_then(|error| error.downcast_ref()).map(io::Error::kind);
-    is_direct && (is_drained || matches!(kind, Some(ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe)))
+    is_direct && is_closed(is_drained, result)
+}
+
+fn is_closed(is_drained: bool, result: &anyhow::Result<()>) -> bool {
+    is_drained || matches!(error_kind(result), Some(ErrorKind::UnexpectedEof | ErrorKind::BrokenPipe))
+}
+
+fn error_kind(result: &anyhow::Result<()>) -> Option<ErrorKind> {
+    result.as_ref().err()?.downcast_ref().map(io::Error::kind)
 }
 
 async fn read(

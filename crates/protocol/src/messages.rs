@@ -58,6 +58,8 @@ pub struct Heartbeat {
     pub spool: SpoolState,
     /// The tap was busy and now shows no frame, so it sends only gaps.
     pub is_dark: bool,
+    /// Some node has told this agent that it is [`Queued`](ToTap::Queued).
+    pub is_queued: bool,
     pub clock: Option<ClockSample>,
 }
 
@@ -146,6 +148,8 @@ pub enum ToTap {
     Clocks(Clocks),
     /// The agent must stop, for this reason.
     Rejected(String),
+    /// The tap's present feed has announced its end, and its agent is connected. This one has to wait its turn.
+    Queued,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -151,7 +151,11 @@ impl World<'_> {
 
     fn close(&mut self, connection: &Connection) {
         self.links.remove(&connection.link);
-        self.post(connection.peer, 0, Input::TapClosed { link: connection.link, by_agent: true });
+        self.post(
+            connection.peer,
+            0,
+            Input::TapClosed { link: connection.link, by_agent: true, by_peer: true },
+        );
     }
 
     pub fn step_agent(&mut self, index: usize) {

@@ -108,6 +108,25 @@ fn a_further_recording_of_one_tap_alone_is_partial_and_does_not_hang() {
     assert!(partial > 0 && partial == records.len() - earlier, "{partial} of {}", records.len());
 }
 
+/// An open bug: see journal/bugs/refused-start-of-a-recording.md.
+#[test]
+#[should_panic(expected = "packets were refused")]
+fn a_recording_that_follows_on_from_a_finished_one_is_counted_in_full() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let [a, _] = two_files(&rig, "seed=1");
+    let bytes = fs::read(a).unwrap();
+    let word = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize;
+    let mut frames = std::iter::successors(Some(PCAP_HEADER_BYTES), |&at| Some(at + 16 + word(at + 8)));
+    // The next frame is of the same batch.
+    let last = frames.find(|&at| word(at) == word(PCAP_HEADER_BYTES) + 4).unwrap();
+    let (earlier, later) = bytes.split_at(last + 16 + word(last + 8));
+    fs::write(rig.dir.path().join("1.pcap"), earlier).unwrap();
+    fs::write(rig.dir.path().join("2.pcap"), [&bytes[..PCAP_HEADER_BYTES], later].concat()).unwrap();
+    assert_eq!(printed_counter(&succeed(&mut rig.command("tap --name a --read 1.pcap")), "refused"), 0);
+    rig.cluster.wait_until_finished().unwrap();
+    succeed(&mut rig.command("tap --name a --read 2.pcap"));
+}
+
 #[test]
 fn a_truncated_file_is_counted_and_reported_and_an_empty_one_holds_nobody_up() {
     let mut rig = Rig::start(1, &["a", "b", "c"], IDLE_TIMEOUT);

@@ -49,6 +49,8 @@ pub enum Input {
         link: LinkId,
         /// Whether the agent or its host is known to have closed it. A firewall or a proxy can end a link too.
         by_agent: bool,
+        /// Whether any of those closed or reset it. Otherwise it timed out, or this node gave it up.
+        by_peer: bool,
     },
     Report {
         from: NodeId,

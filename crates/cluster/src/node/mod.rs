@@ -22,6 +22,7 @@ mod scrub;
 mod sessions;
 mod shards;
 mod status;
+mod succession;
 mod taps;
 #[cfg(test)]
 mod tests;
@@ -195,7 +196,7 @@ impl Node {
                 .registered(link)
                 .into_iter()
                 .for_each(|feed| self.lags.handle_sending(now, feed.tap)),
-            Input::TapClosed { link, by_agent } => {
+            Input::TapClosed { link, by_agent, by_peer } => {
                 if let Some(RegisteredFeed { tap, .. }) = self.sessions.registered(link) {
                     self.lags.handle_closed(now, tap, by_agent);
                 }
@@ -203,7 +204,7 @@ impl Node {
                 if !self.lags.has_heard(now) {
                     self.clocks.forget_tap(link);
                 }
-                self.sessions.close(link)
+                self.sessions.handle_closed(link, by_agent, by_peer, now)
             }
             Input::Report { from, report } => {
                 self.arrivals.note(from, now);

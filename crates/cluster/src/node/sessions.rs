@@ -8,6 +8,7 @@ use crosstap_packet::TapId;
 use super::credit::Grant;
 use super::io::{Context, LinkId, Output};
 use super::shards::Shards;
+use super::succession::{Departure, Successor};
 use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::{ShardId, is_replay};
@@ -22,6 +23,7 @@ const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
 #[derive(Default)]
 pub(super) struct TapSessions {
     sessions: BTreeMap<LinkId, TapSession>,
+    departures: BTreeMap<TapId, Departure>,
     pub dark: DarkTaps,
     /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
@@ -39,6 +41,8 @@ struct TapSession {
     /// Where its input ends, until the cluster state has that.
     end: Option<FeedEnd>,
     waiting: Option<Waiting>,
+    /// See [`Successor::is_queued`].
+    is_queued: bool,
     told_until_us: Option<u64>,
     watermark_us: u64,
     received_messages: u64,
@@ -67,6 +71,7 @@ struct Review<'a> {
     leads: bool,
     /// The feeds whose agents are connected, with their taps.
     feeds: Vec<(TapId, u64)>,
+    departures: &'a BTreeMap<TapId, Departure>,
     dark: &'a DarkTaps,
     nodes: &'a [NodeAddress],
     max_lag_us: u64,
@@ -80,8 +85,21 @@ impl TapSessions {
         self.sessions.insert(link, TapSession { name, ..TapSession::default() });
     }
 
-    pub fn close(&mut self, link: LinkId) {
+    fn close(&mut self, link: LinkId) {
         self.sessions.remove(&link);
+    }
+
+    pub fn handle_closed(&mut self, link: LinkId, by_agent: bool, by_peer: bool, now: SteadyTime) {
+        if let Some(TapSession { hello: Some(hello), registered: Some(registered), .. }) =
+            self.sessions.remove(&link)
+        {
+            let departure = Departure { feed: hello.feed, at: now, by_agent, by_peer };
+            self.departures.insert(registered.tap, departure);
+        }
+    }
+
+    pub fn note_queued(&mut self, link: LinkId) {
+        self.sessions.entry(link).and_modify(|session| session.is_queued = true);
     }
 
     pub fn registered(&self, link: LinkId) -> Option<RegisteredFeed> {
@@ -173,6 +191,7 @@ impl TapSessions {
                 .values()
                 .filter_map(|own| Some((own.registered?.tap, own.hello?.feed)))
                 .collect(),
+            departures: &self.departures,
             dark: &self.dark,
             nodes: &self.nodes,
             max_lag_us,
@@ -248,8 +267,15 @@ impl TapSession {
             let finish = end.map(|end| TapChange::Finish { feed: hello.feed, end });
             finish.or(goes_on.then_some(TapChange::Resume { feed: hello.feed }))
         } else {
+            let is_attended = tap.feed.is_some_and(|feed| review.feeds.contains(&(tap_id, feed.id)));
+            if is_attended && tap.until_us.is_some() && !std::mem::replace(&mut self.is_queued, true) {
+                cx.emit(Output::ToTap { link: id, message: ToTap::Queued });
+            }
+            let departure = review.departures.get(&tap_id).copied();
+            let departure = departure.filter(|left| tap.feed.is_some_and(|feed| feed.id == left.feed));
+            let successor = Successor { is_queued: self.is_queued, waited_us: cx.now - waiting.since };
             let is_vacant =
-                has_waited && tap.feed.is_none_or(|feed| !review.feeds.contains(&(tap_id, feed.id)));
+                has_waited && !is_attended && successor.may_take_over(departure, review.max_lag_us, cx.now);
             Some(TapChange::Join { feed: hello.feed, live: hello.live, is_vacant })
         };
         self.waiting = change.and(Some(waiting));

@@ -39,6 +39,7 @@ impl Node {
                     self.shards.route(cx, tap, incarnation, data);
                 }
             }
+            (ToNode::Heartbeat(beat), None) if beat.is_queued => self.sessions.note_queued(link),
             (_, None) => {}
         }
     }

@@ -103,6 +103,7 @@ pub struct TapBuffer {
     /// The latest end of the feed that the cluster state is known to have had.
     committed_end_us: Option<u64>,
     rejection: Option<String>,
+    is_queued: bool,
     is_leaving: bool,
     counters: TapCounters,
     /// The driver updates it, and heartbeats report it.
@@ -208,6 +209,7 @@ impl TapBuffer {
             end: None,
             committed_end_us: None,
             rejection: None,
+            is_queued: false,
             is_leaving: false,
             counters: TapCounters::default(),
             spool: SpoolState::default(),
@@ -360,6 +362,11 @@ impl TapBuffer {
         self.was_busy && self.first_frame_us == u64::MAX
     }
 
+    /// Whether a node has said that this agent has to wait its turn.
+    pub fn is_queued(&self) -> bool {
+        self.is_queued
+    }
+
     /// Why the cluster has turned this agent away, if it has.
     pub fn rejection(&self) -> Option<&str> {
         self.rejection.as_deref()
@@ -412,6 +419,7 @@ impl TapBuffer {
             ToTap::Awaits(credit, window) => self.handle_credit(node, credit, window),
             ToTap::Clocks(_) => {}
             ToTap::Rejected(reason) => self.rejection = Some(reason),
+            ToTap::Queued => self.is_queued = true,
         }
     }
 
@@ -505,6 +513,7 @@ impl TapBuffer {
             counters: self.counters.clone(),
             spool: self.spool,
             is_dark: self.is_dark || self.awaits_first_frame(),
+            is_queued: self.is_queued,
             clock: None,
         })
     }
