@@ -388,6 +388,7 @@ impl Worker {
 
     fn cut_shard(&mut self, commit: CommitId, id: ShardId, is_whole: bool) -> ShardCut {
         let shard = self.shards.get_mut(&id).expect("the shard is loaded");
+        let is_whole = is_whole || shard.is_thawed;
         let (bytes, ack_states) = shard.take_delta(is_whole);
         ShardCut {
             shard: id,

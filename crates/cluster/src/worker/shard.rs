@@ -41,6 +41,9 @@ pub struct Shard {
     pub ended: bool,
     /// Whether it has moved since its last delta.
     pub changed: bool,
+    /// It was frozen, and has had no delta since. Its next may make those that hold its connections needless by their
+    /// age, before its tracker has moved and closed them.
+    pub is_thawed: bool,
 }
 
 #[derive(Default)]
@@ -94,6 +97,7 @@ impl Shard {
             position_us,
             ended: false,
             changed: false,
+            is_thawed: has_missed_time && !changes.is_empty(),
         })
     }
 
@@ -262,7 +266,7 @@ impl Shard {
         } else if self.mode != ShardMode::Frozen {
             self.tracker.take_delta(&mut delta);
         }
-        self.changed = false;
+        (self.changed, self.is_thawed) = (false, false);
         (delta.into(), ack_states)
     }
 }

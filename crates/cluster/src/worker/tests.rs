@@ -1,10 +1,14 @@
 use bytes::Bytes;
 use crosstap_export::layout::MINUTE_US;
+use crosstap_packet::{Flags, FlowKey, Packet, Segment};
+use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{Data, Part};
+use crosstap_slice::{Batcher, Sharding, Slice};
+use crosstap_timing::SECOND;
 
 use super::*;
-use crate::state::ShardMode;
+use crate::state::{Command, Commit, Delta, ShardCommit, ShardFailure, ShardMode};
 
 const COMMIT: CommitId = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
 
@@ -83,4 +87,75 @@ fn loading_a_shard_looks_at_no_other() {
     worker.handle(Job::LoadShard(state));
     worker.work();
     assert_eq!((worker.progress.analysed_us, worker.progress.load.queued_bytes), (Some(MINUTE_US), 0));
+}
+
+#[test]
+fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it_moves() {
+    let mut cluster = ClusterState::sample(&[0]);
+    let mut stored = BTreeMap::new();
+    // A new worker loads the shard, does `job`, and commits. Gives how many connections it has found.
+    let mut turn = |cluster: &mut ClusterState, job: &dyn Fn(&mut Worker)| {
+        let (shard, &crate::state::Shard { position_us, assigned_version, ref chain, .. }) =
+            cluster.shards().next().unwrap();
+        let deltas = chain.iter().map(|delta| Bytes::clone(&stored[&delta.object.id])).collect();
+        let mut worker = worker(&[0]);
+        worker.handle(Job::Reset { boot_nonce: 0 });
+        worker.handle(Job::LoadShard(ShardState { shard, position_us, deltas, mode: cluster.mode(shard) }));
+        worker.work();
+        let found = worker.shards[&shard].open_connections();
+        job(&mut worker);
+        while worker.work() {}
+        let id = CommitId { sequence: cluster.member(COMMIT.node).last_commit + 1, ..COMMIT };
+        worker.cut(id, &[], Vec::new());
+        let cut = worker.done.into_iter().find_map(|done| match done.outcome {
+            Outcome::Cut(mut cut) => cut.shards.pop(),
+            _ => None,
+        });
+        if let Some(ShardCut { delta, position_us, open_connections, is_whole, .. }) = cut {
+            let object = delta.to_ref([COMMIT.node].into_iter().collect());
+            stored.insert(delta.id, delta.bytes);
+            let delta = Delta { object, position_us, open_connections };
+            let commit = Commit {
+                id,
+                state_version: cluster.version,
+                shards: vec![ShardCommit { shard, assigned_version, delta }],
+                released: Vec::new(),
+                files: Vec::new(),
+                totals: Default::default(),
+                gaps_us: BTreeMap::new(),
+            };
+            cluster.apply(&Command::CommitWhole {
+                commit,
+                whole: is_whole.then_some(shard).into_iter().collect(),
+            });
+        }
+        found
+    };
+    turn(&mut cluster, &|worker| {
+        let [client, server] = ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap());
+        let (key, sender) = FlowKey::of(client, server).unwrap();
+        let syn =
+            Packet { key, segment: Segment { time_us: 1, flags: Flags::SYN, sender, ..Segment::default() } };
+        let mut batcher = Batcher::new(Sharding::new([0; 16], 1), SECOND);
+        batcher.push(&syn);
+        batcher.advance(10 * SECOND);
+        let Slice { packets, bytes: slice, .. } = batcher.poll_batch().unwrap().slices.remove(0);
+        let parts =
+            vec![Part { shard: ShardId(0), covers_us: SECOND, gaps: Default::default(), slice, packets }];
+        worker.handle(Job::Data {
+            tap: 0,
+            incarnation: 1,
+            data: Data { step_start_us: 0, settled_us: 0, parts },
+        });
+    });
+    for _ in 0..2 {
+        let (shard, assigned_version) = (ShardId(0), cluster.shard(ShardId(0)).assigned_version);
+        cluster.apply(&Command::Stop(vec![ShardFailure { shard, assigned_version, reason: "bug".into() }]));
+    }
+    turn(&mut cluster, &|worker| pass_minute(worker, 0));
+    cluster.administer_now(Admin::ResumeShards);
+    let wait = WaitReport { behind: vec![(0, MINUTE_US)], awaited: vec![0], ..WaitReport::default() };
+    assert_eq!(turn(&mut cluster, &|worker| worker.handle(Job::Wait(wait.clone()))), 1);
+    assert_eq!(cluster.member(COMMIT.node).last_commit, 3);
+    assert_eq!(turn(&mut cluster, &|_| ()), 1, "the frozen connection is lost");
 }
