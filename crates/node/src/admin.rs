@@ -1,14 +1,16 @@
 //! The `Admin` service: status, and the operator's changes. Its client is [`crosstap_net::AdminClient`].
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crosstap_cluster::node::Node;
-use crosstap_cluster::state::{Command, StoredCommand};
+use crosstap_cluster::state::{ClusterState, Command, Member, ShardMode, StoredCommand};
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Readiness};
-use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
+use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES, Service, Tls};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
+use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -21,6 +23,7 @@ const RELEASE_WAIT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_U
 pub async fn serve(
     link: Link,
     config: &Config,
+    tls: &Tls,
     node: &Handle,
     consensus: &Consensus<Replica>,
 ) -> anyhow::Result<()> {
@@ -43,7 +46,7 @@ pub async fn serve(
             AdminRequest::NextSequence => {
                 AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
             }
-            AdminRequest::Change(change) => make_change(change, config, node, consensus).await,
+            AdminRequest::Change(change) => make_change(change, config, tls, node, consensus).await,
         };
         writer.send(&[messages::encode(&reply)]).await?;
     }
@@ -57,6 +60,7 @@ fn stopping() -> AdminReply {
 async fn make_change(
     command: AdminCommand,
     config: &Config,
+    tls: &Tls,
     node: &Handle,
     consensus: &Consensus<Replica>,
 ) -> AdminReply {
@@ -66,19 +70,18 @@ async fn make_change(
         return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
     }
     let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
-    let risk = match command.change.clone() {
-        change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) => {
-            node.ask_afresh(move |node, since| node.risk_of(&change, since)).await
-        }
-        change @ (Admin::RetireTap(_) | Admin::DrainNode(_)) => {
-            node.ask(move |node| node.risk_of(&change, node.now())).await
-        }
-        _ => Some(None),
-    };
-    match risk {
-        None => return stopping(),
-        Some(Some(reason)) => return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason))),
-        Some(None) => {}
+    match risk_of(&command, node).await {
+        Err(reply) => return reply,
+        Ok(Some(reason)) => return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason))),
+        Ok(None) => {}
+    }
+    let cluster = consensus.state().borrow().0.current();
+    if let Some(name) = running_holder(&cluster, &command.change, tls).await {
+        let reason = format!(
+            "node {name} runs and may have that data, so nothing was abandoned; see its log for why it has not \
+             joined, or stop it"
+        );
+        return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
     }
     if outcome().is_none()
         && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(command.clone()))).await
@@ -97,6 +100,43 @@ async fn make_change(
     outcome().map_or_else(|| AdminReply::Unavailable("it no longer leads".into()), AdminReply::Decided)
 }
 
+/// Why the command must not be proposed, or else the reply if this node cannot tell.
+async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>, AdminReply> {
+    // The command applies only right after the change before it, so it must be judged with that one.
+    let known = node.ask(|node| node.cluster().admin_log.next_sequence()).await.ok_or_else(stopping)?;
+    if known < command.sequence {
+        return Err(AdminReply::Unavailable("it has yet to apply the change before".into()));
+    }
+    let risk = match command.change.clone() {
+        change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) => {
+            node.ask_afresh(move |node, since| node.risk_of(&change, since)).await
+        }
+        change @ (Admin::RetireTap(_) | Admin::DrainNode(_)) => {
+            node.ask(move |node| node.risk_of(&change, node.now())).await
+        }
+        _ => Some(None),
+    };
+    risk.ok_or_else(stopping)
+}
+
+/// A node that holds what `change` abandons, and takes calls although it is down. One that has yet to join sends no reports.
+async fn running_holder<'a>(cluster: &'a ClusterState, change: &Admin, tls: &Tls) -> Option<&'a str> {
+    let Admin::Abandon { shards, files } = change else { return None };
+    let lost = shards.iter().filter(|&&(id, _)| cluster.mode(id) != ShardMode::Frozen);
+    let deltas = lost.filter_map(|(id, _)| cluster.shards.get(id.index())).flat_map(|shard| &shard.chain);
+    let objects = deltas.map(|delta| &delta.object).chain(files.iter().filter_map(|&id| cluster.object(id)));
+    let holders: BTreeSet<_> = objects.flat_map(|object| &object.holders).collect();
+    let down = cluster.nodes().filter(|(node, member)| !member.up && holders.contains(node));
+    let mut calls = Vec::new();
+    for (_, Member { spec, .. }) in down {
+        calls.push(async {
+            let link = tls.connect(&spec.address, &spec.name, Service::Control).await;
+            link.ok().map(|_| spec.name.as_str())
+        });
+    }
+    join_all(calls).await.into_iter().flatten().next()
+}
+
 async fn await_release(
     name: &str,
     mut voters: watch::Receiver<Vec<String>>,
@@ -109,9 +149,62 @@ async fn await_release(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use crosstap_cluster::settings::Tuning;
+    use crosstap_config::NodeEntry;
+    use crosstap_protocol::ids::NodeId;
+    use crosstap_timing::SteadyTime;
     use futures::FutureExt;
 
     use super::*;
+    use crate::handle::Event;
+
+    /// A node whose logic answers questions by this state.
+    fn node_with(cluster: &ClusterState) -> Handle {
+        let tuning = Tuning {
+            max_lag_us: 1,
+            commit_interval_us: 1,
+            failure_timeout_us: 1,
+            workers: 1,
+            memory_bytes: 1 << 30,
+            usable_bytes: 1 << 30,
+            outbox_bytes: 1 << 30,
+        };
+        let node =
+            Node::new(NodeId(0), Arc::new(cluster.clone()), tuning, Default::default(), 1, SteadyTime::ZERO);
+        let (handle, mut events) = Handle::new();
+        tokio::spawn(async move {
+            while let Some(Event::Ask(question)) = events.recv().await {
+                question(&node);
+            }
+        });
+        handle
+    }
+
+    #[tokio::test]
+    async fn a_drain_is_not_judged_by_a_state_that_lacks_the_drain_before_it() {
+        let entry = |name: &str| NodeEntry {
+            name: name.into(),
+            site: "a".into(),
+            address: name.into(),
+            voter: true,
+            metrics: None,
+        };
+        let nodes = ["n1", "n2", "n3"].map(entry).into();
+        let mut cluster = crate::setup::genesis(&Config { nodes, ..Config::default() });
+        let [first, second] = [(0, "n3"), (1, "n2")].map(|(sequence, name)| AdminCommand {
+            sequence,
+            id: sequence,
+            change: Admin::DrainNode(name.into()),
+        });
+        assert!(matches!(risk_of(&first, &node_with(&cluster)).await, Ok(None)));
+        let early = risk_of(&second, &node_with(&cluster)).await;
+        assert!(matches!(early, Err(AdminReply::Unavailable(_))), "both drains pass");
+        cluster.apply(&Command::Admin(first));
+        let reason = risk_of(&second, &node_with(&cluster)).await.unwrap().unwrap();
+        assert!(reason.contains("node n3 is draining too"));
+    }
 
     #[test]
     fn a_retired_leader_is_released_only_once_it_has_a_successor() {

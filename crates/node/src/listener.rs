@@ -72,7 +72,7 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         }
         (Identity::Node(name), Service::Control) => reports::serve(name, link, &node).await,
         (Identity::Node(name), Service::Copies) => copies::serve(name, link, disk, sink, &joiner).await,
-        (Identity::Admin, Service::Admin) => admin::serve(link, &config, &node, &consensus).await,
+        (Identity::Admin, Service::Admin) => admin::serve(link, &config, &tls, &node, &consensus).await,
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
     match served {

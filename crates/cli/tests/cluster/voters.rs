@@ -140,3 +140,39 @@ fn abandon_without_a_leader_does_not_say_that_all_is_readable() {
     rig.cluster.wait_for("lose its leader", LIMIT, |status| status.leader.is_none()).unwrap();
     fail_with(&mut rig.command("admin abandon --lose-data"), "there is no leader");
 }
+
+#[test]
+fn nothing_is_abandoned_that_a_node_holds_which_runs_but_has_not_joined() {
+    let mut rig = start(3);
+    wait(&mut rig, "have all its voters", |status| status.may_restart);
+    for node in rig.cluster.config.nodes[1..].iter().cloned() {
+        let learner = crosstap_node::node_spec(&NodeEntry { voter: false, ..node });
+        rig.cluster.change(Admin::AddNode(learner)).unwrap();
+    }
+    succeed(&mut rig.command("admin drain-node n1"));
+    std::fs::rename(rig.sink(), rig.dir.path().join("away")).unwrap();
+    succeed(&mut rig.command("replay --generate demo,taps=1,pps=1k,established=10,duration=1s"));
+    wait(&mut rig, "hold records, and need only n1's vote", |status| {
+        let has_one_voter =
+            status.restart_obstacle.as_ref().is_some_and(|why| why.contains("fewer than three"));
+        status.node == "n1" && has_one_voter && status.outbox_files > 0
+    });
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
+    wait(&mut rig, "miss its files", |status| {
+        !status.unreadable_files.is_empty() && status.nodes[1..].iter().all(|node| !node.up)
+    });
+
+    // A node reads this file just before it joins, and opening a pipe hangs.
+    let pipe = rig.cluster.config.dir.join("data/n2/dark-taps");
+    _ = std::fs::remove_file(&pipe);
+    succeed(std::process::Command::new("mkfifo").arg(pipe));
+    let mut n2 = Job::start(&mut rig.command("node --name n2 --workers 1 --memory 512MiB"));
+    while !n2.has_printed("is listening") {
+        assert!(n2.is_running(), "{}", n2.process.output());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    fail_with(&mut rig.command("admin abandon --lose-data"), "node n2 runs");
+    drop(n2);
+    let status = wait(&mut rig, "answer", Status::is_leaders_view);
+    rig.cluster.change(Admin::Abandon { shards: Vec::new(), files: status.unreadable_files }).unwrap();
+}
