@@ -12,4 +12,4 @@
 
 **Measured.** With the leader killed, no record is late. With all three nodes killed and started 3 s later, none of 15,096 is, and the worst delay is 25.7 s. At first 7,720 were late, and 277 while those two look-ups ran one after the other.
 
-**Tests.** Those in `names.rs` have a stand-in for the resolver. They test new code, so they could not be run on the old. Only the tester's script, with resolvers of its own, shows that the two look-ups run side by side.
+**Tests.** Those in `names.rs` have a stand-in for the resolver. They test new code, so they could not be run on the old. `a_starting_node_looks_up_the_two_names_…` in `crates/cli` preloads a resolver that answers only two look-ups at once. It fails if they run one after the other.

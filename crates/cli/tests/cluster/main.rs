@@ -15,6 +15,7 @@ mod live;
 mod missing_taps;
 mod monitoring;
 mod moved_sink;
+mod names;
 mod privacy;
 mod retired_key;
 mod settings;
