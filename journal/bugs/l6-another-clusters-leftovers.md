@@ -30,12 +30,15 @@ there. Its records were hidden when the mount was back, but not lost. Now a foun
 `a_mount_point_that_init_saw_bare_…` was an expected failure, and passes unchanged.
 
 **Open: where the founder cannot write beside the sink,** or the mount point is further up. The first founding can then change only the data directory and the mounted file system, and both are away at the second.
-So the second start reads the same bytes as a first one after `mkdir` and `init`, which must found. A note that expires would stop first starts that come late. Listing the mount in `/etc/fstab`, or
+So the second start reads the same bytes as a first one after `mkdir` and `init`, which must found, and no fix is possible. A note that expires would stop first starts that come late. Listing the mount in `/etc/fstab`, or
 mounting before `init`, prevents it. Expected failure: `nor_is_a_bare_mount_point_beside_which_…`.
 
-**Open: an earlier release's directory with no connections, and a sink on S3.** Those releases stored one thing that depends on the credentials, the shard of each connection, and left no marker on S3.
-Without connections, two clusters of one configuration leave directories that nothing tells apart, and an upgrade must take its own. Such a directory has no connection to put in a wrong shard.
-Expected failure: `an_earlier_releases_directory_shows_its_owner_…`.
+**An earlier release's directory with no connections, and a sink on S3,** stayed without an owner at every start. Now the first cluster that uses it is noted in `DATA/cluster.presumed`, and
+others are refused. Connections or a marker outrank that note, and the refusal says how to undo a start that was a mistake. `an_earlier_releases_directory_shows_its_owner_…` was an expected failure, and passes unchanged.
+
+**Open: that first start.** Those releases stored one thing that depends on the credentials, the shard of each connection, and left no marker on S3.
+Without connections, two clusters of one configuration leave directories that nothing tells apart, and an upgrade must take its own. So no fix is possible. Such a directory has no connection to put in a wrong shard.
+Expected failure: `the_first_start_on_an_earlier_releases_directory_…`.
 
 **A cluster that was founded over another's pieces** by an earlier release, and had stored next to no connections since, was refused its directories. Its pieces look like the other cluster's,
 but its Raft log does not name them. After a misplaced connection the node now judges again, by the deltas that the log names. Without a sound log it still refuses.

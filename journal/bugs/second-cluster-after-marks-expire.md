@@ -20,7 +20,7 @@ are removed by hand are away for up to a minute. No real lifecycle rule was run.
 ## Open: while the whole cluster is off
 Nothing runs that could renew a mark, and a rule by age then leaves one of two sinks. If it covers everything, the sink is empty, like a new one, which must be founded on.
 If it spares summaries or the marker, the sink is the one that the manual has an operator make to found anew, by removing `nodes/`. Asking for another sign of consent would break that
-procedure and still miss the first case. It also takes all voters of the founder's file with empty disks. Spare `nodes/` in the rule.
+procedure and still miss the first case, so no fix is possible. It also takes all voters of the founder's file with empty disks. Spare `nodes/` in the rule.
 `no_cluster_is_founded_where_the_marks_of_one_that_is_off_have_expired` is expected to fail.
 
 ## Test

@@ -24,6 +24,9 @@ const DELTAS_SAMPLED: usize = 4096;
 /// Holds the name of the cluster's marker.
 const OWNER_FILE: &str = "cluster";
 
+/// The same, for an earlier release's directory that does not show whose it is. Any sign outranks it.
+const FIRST_USER_FILE: &str = "cluster.presumed";
+
 /// A sink that is away must not hold up the start.
 const SINK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -62,10 +65,7 @@ pub fn fits_key(dir: &Path, store: &Store, hash_key: [u8; 16], genesis: &Cluster
 ///
 /// Earlier releases noted no owner. `fits` says whether the stored connections were sharded under this cluster's key.
 pub async fn claim(dir: &Path, marker: &str, fits: impl FnOnce() -> Option<bool>) -> anyhow::Result<()> {
-    let owner = match fs::read(dir.join(OWNER_FILE)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
-        owner => owner?,
-    };
+    let (owner, first_user) = (read_note(&dir.join(OWNER_FILE))?, dir.join(FIRST_USER_FILE));
     if owner == marker.as_bytes() {
         return Ok(());
     }
@@ -75,18 +75,39 @@ pub async fn claim(dir: &Path, marker: &str, fits: impl FnOnce() -> Option<bool>
             known => known,
         };
         // That may be told at a later start.
-        let Some(is_own) = is_own else { return Ok(()) };
+        let Some(is_own) = is_own else {
+            ensure!(
+                !names_anothers(&read_note(&first_user)?, marker),
+                "a cluster with other credentials has used it; start this node with that cluster's configuration, \
+                 or if that start was a mistake, remove {}",
+                first_user.display()
+            );
+            return Ok(write_note(&first_user, marker)?);
+        };
         ensure!(
             is_own,
             "it holds the state of a cluster with other credentials or shards; start this node with that \
              cluster's configuration, or on an empty directory, which leaves all records in the sink"
         );
     }
-    let unfinished = dir.join(OWNER_FILE).with_extension("new");
+    _ = fs::remove_file(first_user);
+    Ok(write_note(&dir.join(OWNER_FILE), marker)?)
+}
+
+/// Empty if there is none.
+fn read_note(path: &Path) -> io::Result<Vec<u8>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        note => note,
+    }
+}
+
+fn write_note(path: &Path, marker: &str) -> io::Result<()> {
+    let unfinished = path.with_extension("new");
     let mut file = File::create(&unfinished)?;
     file.write_all(marker.as_bytes()).and_then(|()| file.sync_all())?;
-    fs::rename(unfinished, dir.join(OWNER_FILE))?;
-    Ok(File::open(dir)?.sync_all()?)
+    fs::rename(unfinished, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
 }
 
 /// Whether `owner` is another cluster's marker, and not a damaged file. Two markers share about one digit in 16.
@@ -150,9 +171,8 @@ mod tests {
         assert!(claim(dir, OTHER, || None).await.is_err());
     }
 
-    /// An open bug: see journal/bugs/l6-*.md. A node whose sink is on S3 remembers none.
+    /// A node whose sink is on S3 remembers none.
     #[tokio::test]
-    #[should_panic(expected = "another cluster's directory was taken")]
     async fn an_earlier_releases_directory_shows_its_owner_without_connections_or_a_marker() {
         let dir = tempfile::tempdir().unwrap();
         let dir = dir.path();
@@ -160,6 +180,18 @@ mod tests {
         fs::create_dir(dir.join("raft")).unwrap();
         fs::write(dir.join("raft/raft.log"), "").unwrap();
         claim(dir, OWN, || None).await.unwrap();
+        assert!(claim(dir, OTHER, || None).await.is_err(), "another cluster's directory was taken");
+    }
+
+    /// An open bug: see journal/bugs/l6-*.md.
+    #[tokio::test]
+    #[should_panic(expected = "another cluster's directory was taken")]
+    async fn the_first_start_on_an_earlier_releases_directory_shows_its_owner_too() {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        lock(dir).unwrap();
+        fs::create_dir(dir.join("raft")).unwrap();
+        fs::write(dir.join("raft/raft.log"), "").unwrap();
         assert!(claim(dir, OTHER, || None).await.is_err(), "another cluster's directory was taken");
     }
 
