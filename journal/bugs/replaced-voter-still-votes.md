@@ -29,17 +29,23 @@ The number is the clock, or the latest known plus one if that is higher.
 - Taking a voter out of the group before it may move was not built. It needs a leader, which a cluster that has moved while off lacks, as does one of two voters. And it does nothing
   against a twin that is started without `add-node`.
 
-**Not covered.** Each of the first three has a test in `tests/consensus/twins.rs` that is expected to fail.
-- Two copies of the only voter that reach no common node. Each is a quorum, and sees just what it would if the other were dead (`only_one_of_two_copies_…`).
-- A process that has not taken the name yet answers a booting voter's questions. If it is an old host, its disk counts as one that was rolled back. With one lost disk beside it, a commit
-  can be lost (`an_old_host_does_not_answer_for_its_silent_successor_…`). Refusing every such answer would stop a cluster whose voter has moved back.
+**An old host's disk.** A process that has not taken the name yet answers a booting voter's questions. If it is an old host, its disk is as one that was rolled back, and with one lost disk beside it a commit
+was lost. Refusing every such answer would stop a cluster whose voter has moved back. Now a report names its process's address, if its log has had the node there. Where the group has left that address,
+the disk counts as lost, but only beside one that is empty or damaged. If those are most, the voters wait for the successor or for `--force-vote`, also if the voter had only moved back with its disk.
+`an_old_host_does_not_answer_for_its_silent_successor_…` was an expected failure. An old host at the group's own address, or beside a disk that was rolled back unseen, still cannot be told.
+
+**Not covered.** Each of the first three has a test that is expected to fail, and nothing is left to try for them.
+- Two copies of the only voter that reach no common node. Each is a quorum, and sees just what it would if the other were dead, when it must go on (`only_one_of_two_copies_…`).
 - If all other running nodes lose the file, or crash before a slow disk has written it, while the successor is silent, the old process counts again (`…_though_all_others_lose_their_tenures`).
+  No node that can be reached then knows that a successor has run. The log may show a new address, but so it does if `add-node` was given and the successor never started, and that voter is needed.
+  Keeping tenures in the log would take a commit before a voter may start, which a cluster without a leader cannot give.
 - If the clock has gone back and all voters have lost the file, a new process can get a lower number than one that hung through all that, or that a learner remembers.
-  It then exits once. The hung one is as a virtual machine that was rolled back with its memory.
+  It then exits once. The hung one is as a virtual machine that was rolled back with its memory. Nothing that the new process can read tells it of the higher number
+  (`a_successor_keeps_its_seat_though_the_clock_…` in `rpc/seat.rs`).
 - The model check has one process for each voter. The argument above is reasoned and tested, not modelled.
 
 **Cost.** A start takes a second round of questions and a call to the node's own address: up to 1.5 s if that is dropped, and 3 s after a move from a host that is silent. Each heartbeat
 carries two tenures, and each start costs every node a small write. Voters that restart wait for a silent successor, as for any silent voter. The wire changes, and the log does not. A node that is restarted with its former address stays out until `add-node` or until the others need it, even if the new one is another name for it.
 
-**Tests.** The six others in `tests/consensus/twins.rs` were seen to fail first. `nor_does_a_replaced_voter_that_knew_of_the_new_address` was an expected failure, and passed unchanged. It
+**Tests.** Six in `tests/consensus/twins.rs` were seen to fail first. `nor_does_a_replaced_voter_that_knew_of_the_new_address` was an expected failure, and passed unchanged. It
 now tries one commit, like its sibling, since twelve that fail take a minute. The tester's history kept all 5,025 records, none late.

@@ -43,6 +43,11 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
 
     /// Who should be in the group. Every peer replicates the state, and non-voters do so as learners.
     fn peers(&self) -> Vec<Peer>;
+
+    /// Whether this peer has left for good, so that it means nothing if a node's seeds still name it.
+    fn has_retired(&self, _name: &str) -> bool {
+        false
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,4 +19,9 @@ impl Machine for Replica {
         let peer = |NodeSpec { name, address, voter, .. }| Peer { name, address, voter };
         self.0.current().nodes().map(|(_, member)| peer(member.spec.clone())).collect()
     }
+
+    fn has_retired(&self, name: &str) -> bool {
+        let cluster = self.0.current();
+        cluster.node_named(name).is_none() && cluster.members.iter().any(|member| member.spec.name == name)
+    }
 }

@@ -81,6 +81,7 @@ impl VoteGate {
 
 pub fn report<M: Machine>(local: &Local<M>) -> Report {
     let (started, trusted) = (local.raft.get().is_some(), local.gate.is_open());
+    let home = claim::home(local).cloned();
     let image = local.store.image();
     Report {
         cluster: image.cluster(),
@@ -91,6 +92,7 @@ pub fn report<M: Machine>(local: &Local<M>) -> Report {
         membership: image.membership(),
         damaged: local.store.damaged && !started,
         trusted,
+        home,
         has_leftovers: local.founding.has_leftovers,
     }
 }
@@ -102,6 +104,8 @@ pub struct Boot<'a, M: Machine> {
     /// The voters that have answered since this process took its seat, and when the last of them first did.
     told: (BTreeSet<Name>, Instant),
     rounds: usize,
+    /// The voters among the seeds that this node's own state has neither as voters nor as retired.
+    later_voters: Vec<Name>,
     /// The peers that spoke another version of the protocol when they were last asked.
     other_release: BTreeSet<Name>,
     /// It was the leader, and the others can elect another. Known once it has settled.
@@ -112,12 +116,29 @@ impl<'a, M: Machine> Boot<'a, M> {
     pub fn new(local: &'a Local<M>, force_vote: bool) -> Self {
         let (began, other_release) = (Instant::now(), BTreeSet::new());
         let told = (BTreeSet::new(), began);
-        Self { local, force_vote, began, told, rounds: 0, other_release, can_be_succeeded: false }
+        let later_voters = Vec::new();
+        Self {
+            local,
+            force_vote,
+            began,
+            told,
+            rounds: 0,
+            later_voters,
+            other_release,
+            can_be_succeeded: false,
+        }
     }
 
     /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
     pub async fn settle(&mut self, machine: &mut StateMachine<M>) -> io::Result<Floor> {
         let local = self.local;
+        let state = machine.subscribe().borrow().clone();
+        let peers = state.peers();
+        let is_known =
+            |name: &str| state.has_retired(name) || peers.iter().any(|peer| peer.voter && peer.name == name);
+        let later = local.dialer.seeds.iter().filter(|seed| seed.voter && !is_known(&seed.name));
+        self.later_voters = later.map(|seed| seed.name.as_str().into()).collect();
+        drop(state);
         let mut warned = None;
         let floor = loop {
             let seats = &local.dialer.seats;
@@ -229,7 +250,8 @@ impl<'a, M: Machine> Boot<'a, M> {
                 format!("there is no answer from {}; if that is for good, see --force-vote", list(&names))
             }
             Obstacle::DisksLost(names) => format!(
-                "most voters have empty or damaged disks ({}); restore them, or see --force-vote",
+                "most voters have empty or damaged disks ({}), or those of hosts that they have left; restore them, \
+                 or see --force-vote",
                 list(&names)
             ),
             Obstacle::Quarantine => "earlier elections may still be under way".into(),
@@ -279,7 +301,13 @@ impl<'a, M: Machine> Boot<'a, M> {
     fn judge(&self, poll: &Poll) -> Result<Floor, Obstacle> {
         match poll.forced_floor() {
             Some(floor) if self.force_vote => Ok(floor),
-            _ => poll.floor(),
+            _ => {
+                // A lone voter's disk may be from before the others were added.
+                let floor = poll.floor()?;
+                let later = self.later_voters.iter().filter(|_| self.decides_alone(poll));
+                let silent: Vec<_> = later.filter(|name| !poll.reports.contains_key(name)).cloned().collect();
+                if silent.is_empty() { Ok(floor) } else { Err(Obstacle::Silent(silent)) }
+            }
         }
     }
 

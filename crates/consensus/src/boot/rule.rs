@@ -30,6 +30,8 @@ pub struct Report {
     pub damaged: bool,
     /// It has caught up with its floor.
     pub trusted: bool,
+    /// Its own address, if its log shows that the group has or had it there.
+    pub home: Option<Address>,
     /// See [`Founding::has_leftovers`](super::Founding::has_leftovers).
     pub has_leftovers: bool,
 }
@@ -55,7 +57,7 @@ pub enum Obstacle {
     NoCluster,
     TwoClusters,
     Silent(Vec<Name>),
-    /// These voters have empty or damaged disks, and are enough to have committed entries alone.
+    /// These voters have empty or damaged disks, or those of former hosts, and are enough to have committed entries alone.
     DisksLost(Vec<Name>),
     Quarantine,
 }
@@ -74,7 +76,10 @@ pub struct Poll {
 impl Poll {
     pub fn floor(&self) -> Result<Floor, Obstacle> {
         let (membership, committed) = self.membership()?;
-        let lost = |name: &Name| self.reports.get(name).is_some_and(Report::shows_a_loss);
+        let shows_a_loss = |name: &Name| self.reports.get(name).is_some_and(Report::shows_a_loss);
+        // Voters that have only moved back must go on, so this counts only beside a loss that shows.
+        let has_loss = membership.voter_ids().any(|name| shows_a_loss(&name));
+        let lost = |name: &Name| shows_a_loss(name) || (has_loss && self.is_old_host(name, membership));
         let just_founded = self
             .reports
             .values()
@@ -106,6 +111,13 @@ impl Poll {
             false => report.committed.clone(),
         };
         Ok(Floor { vote: self.highest_vote().cloned(), log: self.reports.iter().filter_map(held).max() })
+    }
+
+    /// Whether the voter starts at an address that the group has left. Its disk then lacks what a successor has taken.
+    fn is_old_host(&self, name: &Name, membership: &Membership) -> bool {
+        let home =
+            self.reports.get(name).filter(|report| !report.trusted).and_then(|report| report.home.as_ref());
+        home.is_some_and(|home| membership.get_node(name) != Some(home))
     }
 
     /// The operator's override: the best that a majority of the voters knows, whatever their disks hold.
@@ -256,6 +268,19 @@ mod tests {
             Err(Obstacle::Silent(vec!["n4".into()])),
             "four of five voters stay stopped"
         );
+    }
+
+    #[test]
+    fn voters_at_addresses_that_the_group_has_left_count_as_lost_only_beside_a_lost_disk() {
+        let floor = |homes: usize, wiped: usize, standing| {
+            let mut poll = poll([standing; 4]);
+            poll.reports.insert("n4".into(), poll.reports[&poll.me].clone());
+            poll.reports.values_mut().take(homes).for_each(|report| report.home = Some("former".into()));
+            poll.reports.values_mut().rev().take(wiped).for_each(|report| *report = Report::default());
+            poll.floor().is_ok()
+        };
+        assert!(floor(5, 0, BOOTING) && floor(1, 1, BOOTING) && floor(2, 1, RUNNING));
+        assert!(!floor(2, 1, BOOTING));
     }
 
     #[test]

@@ -24,6 +24,8 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Ledger {
     pub numbers: BTreeSet<u64>,
     pub peers: Vec<Peer>,
+    /// All that have been among the peers.
+    named: BTreeSet<String>,
     pub ballast: Vec<u64>,
 }
 
@@ -39,12 +41,19 @@ impl Machine for Ledger {
     fn apply(&mut self, command: &Command) {
         match command {
             Command::Add(number, _) => drop(self.numbers.insert(*number)),
-            Command::SetPeers(peers) => self.peers = peers.clone(),
+            Command::SetPeers(peers) => {
+                let before = std::mem::replace(&mut self.peers, peers.clone());
+                self.named.extend(before.into_iter().map(|peer| peer.name));
+            }
         }
     }
 
     fn peers(&self) -> Vec<Peer> {
         self.peers.clone()
+    }
+
+    fn has_retired(&self, name: &str) -> bool {
+        self.named.contains(name) && self.peers.iter().all(|peer| peer.name != name)
     }
 }
 
@@ -209,6 +218,7 @@ impl Cluster {
             genesis: Ledger {
                 numbers: BTreeSet::new(),
                 peers: self.seeds.clone(),
+                named: BTreeSet::new(),
                 ballast: self.ballast.clone(),
             },
             force_vote,

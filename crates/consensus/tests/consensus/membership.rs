@@ -200,3 +200,29 @@ fn voters_that_stop_once_they_are_released_leave_a_working_group() {
     cluster.start([followers[1]]);
     cluster.add(followers[1]);
 }
+
+#[test]
+fn a_disk_from_its_time_as_the_only_voter_does_not_let_a_node_go_on_without_the_voters_in_its_file() {
+    let mut cluster = Cluster::new(3, 0);
+    cluster.seeds.truncate(1);
+    cluster.start([0]);
+    cluster.add(0);
+    cluster.kill([0]);
+    let copy = std::fs::read(cluster.log_file(0)).unwrap();
+    cluster.start([0]);
+    cluster.seeds = cluster.peers.clone();
+    cluster.commit(0, Command::SetPeers(cluster.peers.clone()));
+    cluster.start(1..3);
+    wait_until("all vote", || (0..3).all(|node| cluster.node(node).voters().borrow().len() == 3));
+    cluster.add(0);
+    cluster.converge(0..3);
+
+    cluster.kill(0..3);
+    std::fs::write(cluster.log_file(0), copy).unwrap();
+    cluster.start([0]);
+    let waits = || cluster.readiness(0).obstacle().is_some_and(|why| why.contains("no answer from n1, n2"));
+    wait_until("it has decided", || waits() || cluster.readiness(0) == Readiness::Ready);
+    assert!(waits(), "it runs the old cluster by itself");
+    cluster.start(1..3);
+    cluster.converge(0..3);
+}

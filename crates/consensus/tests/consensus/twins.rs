@@ -97,6 +97,8 @@ fn with_successor() -> (Cluster, usize, Vec<Peer>) {
     cluster.kill([2]);
     cluster.commit(0, Command::SetPeers(seeds.clone()));
     start_with_file(&mut cluster, twin, &seeds);
+    // It follows the group's new address in every log.
+    cluster.add(twin);
     cluster.converge([0, 1, twin]);
     (cluster, twin, old_seeds)
 }
@@ -160,7 +162,7 @@ fn a_replaced_process_stays_out_though_all_others_restart_while_its_successor_is
     wake_after_the_others_restart(|_, _| {});
 }
 
-/// An open bug, as are the next two: see journal/bugs/replaced-voter-still-votes.md.
+/// An open bug: see journal/bugs/replaced-voter-still-votes.md.
 #[test]
 #[should_panic(expected = "the old process is counted")]
 fn a_replaced_process_stays_out_though_all_others_lose_their_tenures() {
@@ -168,7 +170,6 @@ fn a_replaced_process_stays_out_though_all_others_lose_their_tenures() {
 }
 
 #[test]
-#[should_panic(expected = "the old host's disk is taken for the voter's")]
 fn an_old_host_does_not_answer_for_its_silent_successor_to_a_voter_that_has_lost_its_disk() {
     let (mut cluster, twin, old_seeds) = with_successor();
     cluster.kill([1]);
@@ -183,6 +184,7 @@ fn an_old_host_does_not_answer_for_its_silent_successor_to_a_voter_that_has_lost
     assert!(is_whole || is_held_back(), "the old host's disk is taken for the voter's");
 }
 
+/// An open bug, in the same entry.
 #[test]
 #[should_panic(expected = "both copies commit")]
 fn only_one_of_two_copies_of_the_only_voter_commits() {

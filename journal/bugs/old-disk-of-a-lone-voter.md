@@ -1,0 +1,16 @@
+# A disk from its time as the only voter ran the old cluster by itself
+
+**Found by** an independent tester of the operator's tools.
+
+**How it showed.** A cluster grew from one voter to three. After a power cut the first node came back with a copy of its disk from before that, 12 s ahead of the others. It led, and acknowledged packets.
+When the others returned, their history won, and the sink lacked 36,271 of 519,542 acknowledged packets.
+
+**Cause.** The [boot rule](../boot-rule.md) waits for the voters of the freshest log that answers. That was the node's own, which had no other.
+
+**Fix.** A node that would be the only voter also waits for each voter in its file that its state has neither as a voter nor as retired.
+
+**Not covered.** The file was rolled back too, or the copy dates from between `add-node` and the new voters' first start. The node then reads just what a cluster of one does, which [must go on](h3-voter-yet-to-start.md).
+
+**Cost.** If the only voter is restarted after further voters were put in its file, but before `add-node`, it waits until they run, or for `--force-vote`.
+
+**Test.** `a_disk_from_its_time_as_the_only_voter_…` in `crates/consensus` fails without the fix.
