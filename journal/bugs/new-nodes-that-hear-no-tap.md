@@ -20,6 +20,8 @@ Taking such nodes out of the count altogether was rejected. A tap that loses its
 
 **Not covered.** They still count towards most nodes, so an owner that misses a tap beside them is not fenced, and the tap is given up on after `max-lag`. A tap that the owners
 have given up on keeps nobody from having shards, or one dead tap would keep every new node idle. `a_node_that_does_not_hear_a_tap_that_is_given_up_…` is expected to fail.
+Nothing is left to try. While no node hears the tap, a node behind a firewall reports just what a sound one does. Keeping both out would also keep out every node that returns, so restarts during
+one tap's outage would drive all shards to the last node. Moving the shards back when only a few hear the returning tap is the rejected rule above.
 
 **Cost.** A node that returns waits for its shards until the taps have reached it, also if most nodes return with it. If a tap is away, it waits until that is given up on.
 
