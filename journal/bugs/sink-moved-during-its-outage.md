@@ -16,11 +16,12 @@ A right node could exit, and every failed request would stop publishing.
 **Cost.** After such an outage, publishing waits for up to half a second, and for one write and one read of the mark. It waits 2 s more if most other nodes hang.
 A write of the mark that hangs holds up the node's publishing, on S3 until `AWS_TIMEOUT`.
 
-**What it cannot see.** A node that did not notice the outage does not ask, such as an idle one on S3. A write that hung all through it lands in the old sink. Both are forms of the open races
-in the other entry, as is a node that gets no answer.
+**What it could not see.** A node that did not notice the outage did not ask, such as an idle one on S3. And a write that hung all through it counted. Both ended with the
+[review at each other node's boot](sink-moved-while-a-node-is-away.md): the idle node stops, and a write counts only if its node may still publish when it ends. The file is then left in the old sink, and published again by
+another node. The tests are `a_node_that_never_noticed_an_outage_…` and `a_write_that_lasted_while_the_others_moved_…` in `crates/node`.
 
 **Still open.** A tester of the fix let the old sink return when one node of three had moved. The other two confirmed each other, and 44,741 of 282,275 packets
-did not reach the new sink. The moved node exits. These nodes see just what they would if one had been given a wrong sink, and must then go on.
+did not reach the new sink. The moved node exits. These nodes see just what they would if one had been given a wrong sink, and must then go on. So no fix is possible, short of a command by which the operator names the sink.
 `a_sink_that_only_some_nodes_have_left_in_its_outage_…` is expected to fail.
 
 **Tests.** `a_node_publishes_nothing_to_a_sink_that_the_others_left_…` in `crates/cli`, which fails with the old program, and `agreement::tests` in `crates/node`.

@@ -6,18 +6,26 @@
 
 **Cause.** A node asked the others whether they see its mark only once in each process.
 
-**Fix.** A node that learns that it was fenced stops publishing, leaves a new mark, and asks again. If the others twice fail to see it, it exits, as at a start.
+**Fix** (`crates/node/src/sink/review.rs`). The others can leave a sink only by a restart or in an outage. Each process remembers the marks that it has found, and forgets them after a long outage.
+A node that learns that it was fenced, or that another has booted, holds its uploads and asks whether the others remember it, or it them. That takes a round trip, and no request to the sink.
+- After a fencing it goes on if those that do are most nodes, counting itself. Otherwise it leaves a new mark and asks as at a start. If the others twice fail to see it, it exits.
+- After another's boot it stops if more answers lack it than know it, and one of those nodes publishes. It then asks about a new mark, as [after an outage](sink-moved-during-its-outage.md), and never exits.
+  A node that starts with a wrong sink never publishes, so it stops nobody.
 
-**Failed attempt.** Asking about the same mark again. It passed a test with an empty new sink, but a copy of the sink has that mark too.
+**Failed attempts.**
+- Asking the others to read the same mark again. It passed a test with an empty new sink, but a copy of the sink has that mark too.
+- 0.5.0 wrote a new mark after every fencing. With a store that takes 3 s a request, the node then published nothing for over 6 s. The refused uploads also closed its window, and 43 to 84 of 6,707 records
+  were late. Where reads are cached, two stale ones would have ended a sound node. And a node that returned before it was fenced was not asked at all.
 
-**Not chosen.** Asking at intervals, or whenever another node starts: a right node would exit if the wrong one were the only one to answer.
+**Measured.** With that store and one node paused for 6 s, the worst delay is 22.3 s in three runs of four, as without a pause, and 24.7 s in the other. Beside them 0.5.0 had 26.7 to 28.7 s.
+Neither had a late record in those runs.
 
-**Still open.** A node that returns before the restarted ones have fenced it, within about `failure-timeout` of their start, is not asked again. It answers their question as one that publishes, so they exit if it does so in time. And until it learns of the fencing, it can put a file that it holds in the old sink; that is lost only if the other holder has not published it. So the manual says to end every old process.
-`a_node_that_returns_before_it_is_fenced_…` and `a_node_that_has_not_heard_of_its_fencing_…` in `crates/cli` are expected to fail. The first needs the sink's identity in the cluster's state, or a question at each start of another node. The second needs an answer before each write.
+**Still open.** Until a node hears of its fencing or of a boot, it can put a file that it holds in the old sink. That is lost only if the other holder has not published it first. So the manual says to end every old process.
+`a_node_that_has_not_heard_of_its_fencing_…` in `crates/cli` is expected to fail. There no other node answers, so the node sees just what it would if they had died and the sink were back. It must publish then, since its copy
+may be the last. Only an answer before each write would close this, and a cluster without a quorum could then not empty its outbox.
 
-**Cost.** After a fencing, a node publishes nothing and shows `node_sink_up` 0 for one write and one read of its mark, or for as long as no other node can read the sink.
-A tester of the fix measured that with a store that takes 3 s a request, which is beyond the deadline's budget: 145 to 1,128 of 6,707 records were late after one
-fencing, and none before the fix. The first question was given 2 s and then repeated. Its limit now follows the mark's write
-(`the_first_question_about_a_mark_allows_for_a_slow_sink`), and 43 to 84 are late, by under 2 s, in three runs. At 2.2 s a request none was.
+**Cost.** Each boot holds the other nodes' uploads for a round trip, or for some seconds if most of them hang. A node that most others do not remember still needs a write and a read, and a sink whose reads are
+cached can end it then, as at a start. A mount that is swapped under running nodes within 5 s goes unnoticed, now also by a node that was fenced meanwhile. The wire changes.
 
-**Test.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails without a new mark.
+**Tests.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails without a new mark. `a_node_that_returns_before_it_is_fenced_…` was an expected failure, and passes unchanged.
+The others are in `crates/node/src/sink/review_tests.rs`.

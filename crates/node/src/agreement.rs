@@ -2,6 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 
+/// What a node asks its peers about its mark.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Question {
+    /// Whether the peer's sink holds this mark.
+    Read(u64),
+    /// Whether the peer has found this `mark` before, or still has the one that the asking node has `found`. Either shows
+    /// that both had one sink, and that the peer has had no restart or long outage since. The sink is not touched.
+    Recall { mark: u64, found: Option<u64> },
+}
+
 /// What a peer that can read its sink says of the asking node's mark.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Answer {
@@ -40,6 +50,11 @@ pub fn judge_return(answers: &[Answer]) -> Verdict {
     } else {
         Verdict::Unknown
     }
+}
+
+/// Whether those that see the mark are most of `nodes`, together with the one that asks.
+pub fn is_backed(answers: &[Answer], nodes: usize) -> bool {
+    answers.iter().filter(|answer| answer.sees_mark).count() >= nodes / 2
 }
 
 #[cfg(test)]

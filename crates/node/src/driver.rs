@@ -74,10 +74,7 @@ impl Driver {
                             leaders.mark_changed();
                             voters.mark_changed();
                         }
-                        let (was, is) = (self.node.cluster().member(self.me), cluster.member(self.me));
-                        if was.epoch != is.epoch && !is.up {
-                            self.sink.doubt();
-                        }
+                        self.sink.follow(self.node.cluster(), &cluster, self.me);
                         log_changes(self.node.cluster(), &cluster, self.me);
                         self.handle(Input::ClusterState(cluster));
                     }

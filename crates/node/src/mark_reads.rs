@@ -9,6 +9,14 @@ use std::time::Duration;
 pub struct MarkReads(Arc<Mutex<HashMap<String, u64>>>);
 
 impl MarkReads {
+    pub fn found(&self, node: &str) -> Option<u64> {
+        self.0.lock().unwrap().get(node).copied()
+    }
+
+    pub fn forget(&self) {
+        self.0.lock().unwrap().clear();
+    }
+
     /// What `read` says within `limit` of whether the sink has the mark. It goes on after that, and what it finds
     /// answers the next question. Its failure to find the mark is not kept, since that may have been written since.
     pub async fn sees(
@@ -18,7 +26,7 @@ impl MarkReads {
         limit: Duration,
         read: impl Future<Output = Option<bool>> + Send + 'static,
     ) -> Option<bool> {
-        if self.0.lock().unwrap().get(node) == Some(&mark) {
+        if self.found(node) == Some(mark) {
             return Some(true);
         }
         let (found, node) = (self.0.clone(), node.to_owned());

@@ -1,6 +1,10 @@
 //! A node's use of the sink: publishing, and checking that the sink can be reached and is the same for all
 //! nodes.
 
+mod review;
+#[cfg(test)]
+mod review_tests;
+
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::atomic::AtomicU64;
@@ -12,13 +16,15 @@ use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout;
+use crosstap_protocol::admin::NodeSpec;
 use crosstap_sink::Sink;
+use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::agreement::{Answer, Verdict, judge, judge_return};
-use crate::copies::Peers;
+use self::review::Reviews;
+use crate::agreement::{Answer, Question, Verdict, judge};
 use crate::mark_reads::MarkReads;
 use crate::marker::{Marker, mark_path};
 
@@ -38,6 +44,17 @@ const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// After failing for this long, the sink may have been given up by the other nodes.
 const LONG_OUTAGE: Duration = Duration::from_secs(5);
 
+/// The other nodes.
+pub trait Witnesses {
+    /// `None` if the peer does not answer, or cannot read its sink.
+    fn ask(
+        &mut self,
+        node: &NodeSpec,
+        question: Question,
+        limit: Duration,
+    ) -> BoxFuture<'static, Option<Answer>>;
+}
+
 #[derive(Clone)]
 pub struct NodeSink(Arc<Shared>);
 
@@ -51,6 +68,7 @@ struct Shared {
     mark_reads: MarkReads,
     health: Mutex<Health>,
     doubted: Notify,
+    reviews: watch::Sender<Reviews>,
 }
 
 #[derive(Default)]
@@ -61,11 +79,21 @@ struct Health {
     failed_to_publish: Option<Instant>,
     /// A success ends a short outage. A long one lasts until the others have been asked.
     outage_began: Option<Instant>,
+    /// Most of the others publish, and know nothing of this node's sink. That lasts until they have found a new mark.
+    is_outvoted: bool,
 }
 
 impl Health {
     fn is_in_long_outage(&self) -> bool {
         self.outage_began.is_some_and(|at| at.elapsed() > LONG_OUTAGE)
+    }
+
+    fn awaits_consent(&self) -> bool {
+        self.is_outvoted || self.is_in_long_outage()
+    }
+
+    fn note_consent(&mut self) {
+        (self.is_shared, self.outage_began, self.is_outvoted) = (true, None, false);
     }
 }
 
@@ -75,8 +103,8 @@ impl NodeSink {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let sink = Sink::open_marked(address, Some(marker.name.clone()))?;
         let (node, mark) = (node.to_owned(), AtomicU64::new(rand::random()));
-        let (mark_reads, health, doubted) = Default::default();
-        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, mark_reads, health, doubted })))
+        let (mark_reads, health, doubted, reviews) = Default::default();
+        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, mark_reads, health, doubted, reviews })))
     }
 
     /// Its requests fail while the sink is away.
@@ -90,17 +118,11 @@ impl NodeSink {
 
     pub fn may_publish(&self) -> bool {
         let health = self.0.health.lock().unwrap();
-        health.is_shared && !health.is_in_long_outage()
+        health.is_shared && !health.awaits_consent()
     }
 
     fn is_shared(&self) -> bool {
         self.0.health.lock().unwrap().is_shared
-    }
-
-    /// Stops publishing until the others have confirmed the sink again. They may have moved to another while this node was away.
-    pub fn doubt(&self) {
-        self.0.health.lock().unwrap().is_shared = false;
-        self.0.doubted.notify_one();
     }
 
     /// `None` unless the sink has the file durably. For one that `may_be_there`, it says how long the sink had it before.
@@ -111,7 +133,7 @@ impl NodeSink {
         allowance: Duration,
         may_be_there: bool,
     ) -> Option<Duration> {
-        if !self.may_publish() {
+        if !self.is_cleared().await {
             return None;
         }
         let (began, len) = (Instant::now(), bytes.len());
@@ -124,11 +146,13 @@ impl NodeSink {
         self.0.health.lock().unwrap().failed_to_publish = outcome.is_err().then(Instant::now);
         let held = outcome.as_ref().ok().copied();
         self.note(outcome.map(drop).map_err(anyhow::Error::from));
-        held
+        // A write that hung may have ended in a sink that the others have left meanwhile.
+        let (held, ended) = (held?, Instant::now());
+        self.is_cleared().await.then(|| held + ended.elapsed())
     }
 
     /// Leaves this node's mark, and fails if running nodes see another sink than this one.
-    pub async fn join(&self, cluster: &ClusterState, peers: &mut Peers) -> anyhow::Result<()> {
+    pub async fn join(&self, cluster: &ClusterState, peers: &mut impl Witnesses) -> anyhow::Result<()> {
         let Shared { sink, marker, .. } = &*self.0;
         let written = timeout(ANSWER_TIMEOUT, self.write_mark()).await;
         match written.with_context(|| format!("the sink {} does not answer", sink.address())).flatten() {
@@ -148,13 +172,12 @@ impl NodeSink {
     async fn check(
         &self,
         cluster: &ClusterState,
-        peers: &mut Peers,
+        peers: &mut impl Witnesses,
         limit: Duration,
     ) -> anyhow::Result<bool> {
         let is_shared = self.ask(cluster, peers, limit, "").await?;
         if is_shared {
-            self.0.health.lock().unwrap().outage_began = None;
-            self.0.health.lock().unwrap().is_shared = true;
+            self.0.health.lock().unwrap().note_consent();
             self.note(Ok(()));
         }
         Ok(is_shared)
@@ -164,7 +187,7 @@ impl NodeSink {
     async fn ask(
         &self,
         cluster: &ClusterState,
-        peers: &mut Peers,
+        peers: &mut impl Witnesses,
         limit: Duration,
         cause: &str,
     ) -> anyhow::Result<bool> {
@@ -173,24 +196,28 @@ impl NodeSink {
             return Ok(true);
         }
         let is_settled = |answers: &[Answer]| answers.iter().any(|answer| answer.is_sure && answer.sees_mark);
-        let (answers, strangers) = self.poll(cluster, peers, limit, is_settled).await;
+        let (answers, strangers) = self.poll(cluster, peers, |_| self.question(), limit, is_settled).await;
         match judge(&answers, others().filter(|other| other.up).count()) {
             Verdict::Foreign => Err(self.foreign(&strangers, cause)),
             verdict => Ok(verdict == Verdict::Shared),
         }
     }
 
+    fn question(&self) -> Question {
+        Question::Read(self.0.mark.load(Relaxed))
+    }
+
     /// The other nodes' answers, and the names of those that lack the mark.
     async fn poll<'a>(
         &self,
         cluster: &'a ClusterState,
-        peers: &mut Peers,
+        peers: &mut impl Witnesses,
+        question_for: impl Fn(&str) -> Question,
         limit: Duration,
         is_settled: impl Fn(&[Answer]) -> bool,
     ) -> (Vec<Answer>, Vec<&'a str>) {
-        let Shared { node, mark, .. } = &*self.0;
-        let asked = cluster.counted_nodes().filter(|other| other.spec.name != *node).map(|other| {
-            let answer = peers.check_mark(&other.spec, mark.load(Relaxed), limit);
+        let asked = cluster.counted_nodes().filter(|other| other.spec.name != self.0.node).map(|other| {
+            let answer = peers.ask(&other.spec, question_for(&other.spec.name), limit);
             async move { (answer.await, other.spec.name.as_str()) }
         });
         let mut asked: FuturesUnordered<_> = asked.collect();
@@ -215,50 +242,12 @@ impl NodeSink {
         )
     }
 
-    /// Apart from the probe, which a hung mount can keep for good.
-    async fn end_long_outages(
-        &self,
-        cluster: &impl Fn() -> Arc<ClusterState>,
-        peers: &mut Peers,
-    ) -> Infallible {
-        loop {
-            tokio::time::sleep(CHECK_INTERVAL).await;
-            if self.0.health.lock().unwrap().is_in_long_outage() {
-                self.end_long_outage(cluster, peers).await;
-            }
-        }
-    }
-
-    /// Returns once the sink is back, unless the others have moved to another. Silence does not hold it up, since
-    /// this may be the only node that can reach the sink.
-    async fn end_long_outage(&self, cluster: &impl Fn() -> Arc<ClusterState>, peers: &mut Peers) {
-        self.0.mark.store(rand::random(), Relaxed);
-        let mut was_denied = false;
-        loop {
-            if let Err(error) = self.write_mark().await {
-                self.note(Err(error));
-            } else {
-                let cluster = cluster();
-                let half = cluster.counted_nodes().count() / 2;
-                let is_settled =
-                    |answers: &[Answer]| answers.iter().filter(|answer| answer.sees_mark).count() >= half;
-                let (answers, strangers) = self.poll(&cluster, peers, ANSWER_TIMEOUT, is_settled).await;
-                match judge_return(&answers) {
-                    Verdict::Foreign if !was_denied => {
-                        was_denied = true;
-                        tracing::warn!("records wait in the outbox: {}", self.foreign(&strangers, ""));
-                    }
-                    Verdict::Foreign | Verdict::Unknown if was_denied => {}
-                    _ => break,
-                }
-            }
-            tokio::time::sleep(CHECK_INTERVAL).await;
-        }
-        self.0.health.lock().unwrap().outage_began = None;
-    }
-
     /// What the sink shows of another node's mark, or `None` if it cannot be read.
-    pub async fn answer(&self, node: &str, mark: u64) -> Option<Answer> {
+    pub async fn answer(&self, node: &str, question: Question) -> Option<Answer> {
+        let mark = match question {
+            Question::Read(mark) => mark,
+            Question::Recall { mark, found } => return Some(self.recall(node, mark, found)),
+        };
         let (sink, path) = (self.clone(), mark_path(node));
         let read = async move {
             match sink.files().get(&path).await {
@@ -270,24 +259,20 @@ impl NodeSink {
         Some(Answer { sees_mark, is_sure: self.is_shared() })
     }
 
-    /// Makes up for a check that [`join`](Self::join) could not make or that is in [`doubt`](Self::doubt), and returns
+    /// Makes up for a check that [`join`](Self::join) could not make or that a fencing has put in doubt, and returns
     /// only if that fails.
     ///
     /// Then notices a directory that goes away, and any sink that comes back, also while there is nothing to publish.
     pub async fn watch(
         self,
         cluster: impl Fn() -> Arc<ClusterState>,
-        mut peers: Peers,
+        mut peers: impl Witnesses,
         renewal_interval: Duration,
     ) -> anyhow::Error {
         loop {
             tokio::select! {
                 biased;
-                () = self.0.doubted.notified() => {
-                    // A check that ended just then may have had its answers before.
-                    self.0.health.lock().unwrap().is_shared = false;
-                    self.0.mark.store(rand::random(), Relaxed);
-                }
+                () = self.0.doubted.notified() => self.review_after_fencing(&cluster(), &mut peers).await,
                 error = self.confirm_and_probe(&cluster, &mut peers, renewal_interval) => return error,
             }
         }
@@ -296,7 +281,7 @@ impl NodeSink {
     async fn confirm_and_probe(
         &self,
         cluster: &impl Fn() -> Arc<ClusterState>,
-        peers: &mut Peers,
+        peers: &mut impl Witnesses,
         renewal_interval: Duration,
     ) -> anyhow::Error {
         let (sink, began) = (self.files(), Instant::now());
@@ -327,7 +312,7 @@ impl NodeSink {
         }
         tokio::select! {
             never = self.probe() => match never {},
-            never = self.end_long_outages(cluster, peers) => match never {},
+            never = self.keep_reviewing(cluster, peers) => match never {},
             never = self.renew_mark(renewal_interval) => match never {},
         }
     }
@@ -426,6 +411,7 @@ mod tests {
     use crosstap_net::Tls;
 
     use super::*;
+    use crate::copies::Peers;
     use crate::founding::NewSink;
 
     #[tokio::test]

@@ -76,9 +76,7 @@ fn a_node_publishes_nothing_to_a_sink_that_the_others_left_while_it_was_down() {
     await_sink(&rig, 2, 0);
 }
 
-/// An open bug: see journal/bugs/sink-moved-while-a-node-is-away.md.
 #[test]
-#[should_panic(expected = "n3 has published to the old sink")]
 fn a_node_that_returns_before_it_is_fenced_publishes_nothing_to_the_old_sink() {
     let mut rig = start(Config { failure_timeout: Duration::from_secs(60), ..Config::default() });
     rig.cluster.nodes[2].signal(Signal::STOP).unwrap();
@@ -89,7 +87,7 @@ fn a_node_that_returns_before_it_is_fenced_publishes_nothing_to_the_old_sink() {
     assert_n3_keeps_out(&rig);
 }
 
-/// An open bug, in the same entry.
+/// An open bug: see journal/bugs/sink-moved-while-a-node-is-away.md.
 #[test]
 #[should_panic(expected = "n3 has published to the old sink")]
 fn a_node_that_has_not_heard_of_its_fencing_publishes_nothing_to_the_old_sink() {

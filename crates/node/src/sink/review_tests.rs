@@ -1,0 +1,185 @@
+//! Several nodes' sinks in one process, which ask each other without a network.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+
+use crosstap_cluster::state::Command;
+use crosstap_config::{Config, NodeEntry};
+use crosstap_protocol::ids::NodeId;
+use futures::FutureExt;
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+
+use super::*;
+
+const KEY: [u8; 16] = [1; 16];
+const ME: NodeId = NodeId(0);
+/// Only a test that has failed waits this long.
+const LIMIT: Duration = Duration::from_secs(60);
+
+type Running = Arc<Mutex<BTreeMap<String, NodeSink>>>;
+
+/// The running nodes, as the named one reaches them.
+struct Direct(String, Running);
+
+impl Witnesses for Direct {
+    fn ask(
+        &mut self,
+        node: &NodeSpec,
+        question: Question,
+        _: Duration,
+    ) -> BoxFuture<'static, Option<Answer>> {
+        let (asker, peer) = (self.0.clone(), self.1.lock().unwrap().get(&node.name).cloned());
+        Box::pin(async move { peer?.answer(&asker, question).await })
+    }
+}
+
+/// Node n0 runs on, and the others are only asked.
+struct Nodes {
+    dir: TempDir,
+    cluster: ClusterState,
+    running: Running,
+    me: NodeSink,
+    exit: JoinHandle<anyhow::Error>,
+}
+
+impl Nodes {
+    /// All share the sink `old`.
+    async fn start(count: u16) -> Nodes {
+        let entry = |node| {
+            let name = format!("n{node}");
+            NodeEntry { address: name.clone(), name, site: "a".into(), voter: true, metrics: None }
+        };
+        let cluster =
+            crate::setup::genesis(&Config { nodes: (0..count).map(entry).collect(), ..Config::default() });
+        let (dir, running) = (TempDir::new().unwrap(), Running::default());
+        let me = start_on(dir.path(), &running, 0..count, "old").await;
+        let (state, peers) = (Arc::new(cluster.clone()), Direct("n0".into(), running.clone()));
+        let exit = tokio::spawn(me.clone().watch(move || state.clone(), peers, Duration::MAX));
+        Nodes { dir, cluster, running, me, exit }
+    }
+
+    async fn restart(&self, nodes: std::ops::Range<u16>, sink: &str) {
+        start_on(self.dir.path(), &self.running, nodes, sink).await;
+    }
+
+    fn learn(&mut self, command: Command) {
+        let old = self.cluster.clone();
+        self.cluster.apply(&command);
+        self.me.follow(&old, &self.cluster, ME);
+    }
+
+    fn learn_of_fencing(&mut self) {
+        let placed_version = self.cluster.placed_version;
+        self.learn(Command::Place { placed_version, fence: vec![ME], shards: Vec::new() });
+    }
+
+    fn learn_of_boot(&mut self) {
+        let epoch = self.cluster.member(NodeId(1)).epoch;
+        self.learn(Command::Boot { node: NodeId(1), epoch, nonce: epoch + 1 });
+    }
+
+    async fn publishes(&self) -> bool {
+        self.me.publish("file", Bytes::new(), Duration::ZERO, false).await.is_some()
+    }
+
+    fn old(&self, path: &str) -> PathBuf {
+        self.dir.path().join("old").join(path)
+    }
+}
+
+/// New processes, which have found each other's marks. Gives the first.
+async fn start_on(dir: &Path, running: &Running, nodes: std::ops::Range<u16>, sink: &str) -> NodeSink {
+    let (path, mut started) = (dir.join(sink), Vec::<NodeSink>::new());
+    fs::create_dir_all(&path).unwrap();
+    fs::write(path.join(layout::marker_name(&KEY)), "").unwrap();
+    for name in nodes.map(|node| format!("n{node}")) {
+        fs::create_dir_all(dir.join(&name)).unwrap();
+        let node = NodeSink::open(path.to_str().unwrap(), &name, KEY, &dir.join(&name)).unwrap();
+        node.write_mark().await.unwrap();
+        for earlier in &started {
+            assert!(earlier.answer(&name, node.question()).await.unwrap().sees_mark);
+        }
+        node.0.health.lock().unwrap().note_consent();
+        running.lock().unwrap().insert(name, node.clone());
+        started.push(node);
+    }
+    started.remove(0)
+}
+
+async fn until(what: &str, condition: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !condition() {
+        assert!(began.elapsed() < LIMIT, "gave up waiting until {what}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+/// So neither a slow sink nor one whose reads are cached can harm it.
+#[tokio::test]
+async fn a_fenced_node_publishes_at_once_and_needs_no_new_mark_if_most_others_have_run_on() {
+    let mut nodes = Nodes::start(3).await;
+    nodes.restart(2..3, "old").await;
+    let mark = fs::read(nodes.old(&mark_path("n0"))).unwrap();
+    nodes.learn_of_fencing();
+    assert!(nodes.publishes().await, "it waits for the sink");
+    assert_eq!(fs::read(nodes.old(&mark_path("n0"))).unwrap(), mark);
+}
+
+#[tokio::test]
+async fn two_nodes_of_five_that_were_away_in_a_move_do_not_vouch_for_each_other() {
+    let mut nodes = Nodes::start(5).await;
+    nodes.restart(2..5, "new").await;
+    nodes.running.lock().unwrap().remove("n4");
+    let partner = nodes.running.lock().unwrap()["n1"].clone();
+    partner.0.health.lock().unwrap().is_shared = false;
+    nodes.learn_of_fencing();
+    assert!(!nodes.publishes().await);
+    assert!(timeout(LIMIT, nodes.exit).await.unwrap().unwrap().to_string().contains("is not the one that"));
+}
+
+#[tokio::test]
+async fn a_node_that_starts_with_a_wrong_sink_or_none_keeps_no_other_from_publishing() {
+    for count in [2, 3] {
+        let mut nodes = Nodes::start(count).await;
+        nodes.restart(1..2, "wrong").await;
+        nodes.running.lock().unwrap()["n1"].0.health.lock().unwrap().is_shared = false;
+        nodes.learn_of_boot();
+        assert!(nodes.publishes().await);
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_never_noticed_an_outage_stops_when_the_others_have_moved_in_it() {
+    let mut nodes = Nodes::start(3).await;
+    nodes.restart(1..3, "new").await;
+    let moved = nodes.running.lock().unwrap().split_off("n1");
+    nodes.running.lock().unwrap().extend(moved.clone());
+    let set_sure =
+        |is_sure| moved.values().for_each(|node| node.0.health.lock().unwrap().is_shared = is_sure);
+    set_sure(false);
+    nodes.learn_of_boot();
+    assert!(nodes.publishes().await, "no other sink is confirmed yet");
+    set_sure(true);
+    until("it stops", || !nodes.me.may_publish()).await;
+    assert!(!nodes.publishes().await && !nodes.exit.is_finished());
+
+    nodes.restart(1..3, "old").await;
+    until("it goes on, since they are back", || nodes.me.may_publish()).await;
+}
+
+#[tokio::test]
+async fn a_write_that_lasted_while_the_others_moved_does_not_count() {
+    let mut nodes = Nodes::start(3).await;
+    let me = nodes.me.clone();
+    // It has begun, and is not looked at again until after the move.
+    let mut write = Box::pin(me.publish("file", Bytes::new(), Duration::ZERO, false));
+    while (&mut write).now_or_never().is_some() {
+        write = Box::pin(me.publish("file", Bytes::new(), Duration::ZERO, false));
+    }
+    nodes.restart(1..3, "new").await;
+    nodes.learn_of_boot();
+    assert_eq!(write.await, None, "the file would be struck off");
+    assert!(nodes.old("file").exists());
+}
