@@ -10,7 +10,7 @@
 missing seconds can hold, and the earlier side the rest. Adjacent ranges still add up.
 
 Turned down: counting only the missing seconds makes a second of every truncated frame. Null at such an edge would be null for every range of a dead
-tap. `refused` and `dropped` have no such second source, and still go to the next sample's minute.
+tap. `refused` and `dropped` have no such second source, and got [a fix of their own](drops-booked-on-the-next-minute.md).
 
 A tester of the fix found a dead tap's total null, or too low, until the next minute's first sample. A gap that filled the last interval and goes on
 to the range's end now counts up to there.

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crosstap_export::TapHealth;
 use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::{HealthSample, NO_NAME, Summary};
-use crosstap_timing::SECOND;
+use crosstap_timing::{MILLISECOND, SECOND};
 
 use crate::measures::{Cells, count};
 use crate::text::Value;
@@ -191,7 +191,8 @@ impl Feed {
 
     fn add(&mut self, sample: &HealthSample) {
         self.is_sampled = true;
-        if !sample.is_opening() && sample.time_us > self.taken_us {
+        // One that follows an agent's restart is written as several, microseconds apart.
+        if !sample.is_opening() && sample.time_us > self.taken_us + MILLISECOND {
             let rise_us = sample.gap_us.saturating_sub(self.totals[GAP].latest.unwrap_or(0));
             self.is_away = rise_us + SECOND > sample.time_us - self.taken_us;
             self.taken_us = sample.time_us;

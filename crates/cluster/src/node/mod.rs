@@ -13,6 +13,7 @@ mod fetch;
 mod follow;
 mod io;
 mod lag;
+mod losses;
 mod outbox;
 mod outcomes;
 mod refusals;
@@ -42,6 +43,7 @@ use fetch::Fetcher;
 use io::Context;
 pub use io::{Input, LinkId, Output, PackId, RequestId};
 use lag::LagTracker;
+pub use losses::{LossHistory, Losses};
 use outbox::Outbox;
 use outcomes::OutcomeWatch;
 use refusals::Refusals;
@@ -91,6 +93,7 @@ pub struct Node {
     lags: LagTracker,
     waits: Waits,
     refusals: Refusals,
+    losses: LossHistory,
     outcomes: OutcomeWatch,
     clocks: NodeClocks,
     fetcher: Fetcher,
@@ -135,6 +138,7 @@ impl Node {
             lags: LagTracker::new(tuning.max_lag_us),
             waits: Waits::default(),
             refusals: Refusals::default(),
+            losses: LossHistory::default(),
             outcomes: OutcomeWatch::default(),
             clocks: NodeClocks::default(),
             fetcher: Fetcher::default(),

@@ -3,7 +3,7 @@
 use crosstap_protocol::messages::{DarkTaps, ToNode};
 
 use super::sessions::RegisteredFeed;
-use super::{LinkId, Node};
+use super::{LinkId, LossHistory, Node};
 
 impl Node {
     /// The driver keeps these for the node's next process.
@@ -15,6 +15,10 @@ impl Node {
         self.sessions.dark = dark;
     }
 
+    pub fn losses(&self) -> LossHistory {
+        self.losses.clone()
+    }
+
     pub(super) fn handle_tap(&mut self, link: LinkId, message: ToNode) {
         let (credit, cx) = (self.credits.grant(&self.progress).credit(), &mut self.cx);
         if let ToNode::Heartbeat(beat) = &message
@@ -24,13 +28,17 @@ impl Node {
         }
         match (message, self.sessions.registered(link)) {
             (ToNode::Hello(hello), _) => self.sessions.handle_hello(cx, link, hello),
-            (ToNode::Heartbeat(mut beat), Some(RegisteredFeed { tap, .. })) => {
+            (ToNode::Heartbeat(mut beat), Some(RegisteredFeed { tap, incarnation })) => {
                 // A watermark in the future is cut back to the present, so that it cannot make the other taps
                 // look late.
                 beat.watermark_us -=
                     self.clocks.ahead_us(&cx.cluster, beat.watermark_us, cx.now).unwrap_or(0);
                 self.sessions.handle_heartbeat(link, &beat);
                 self.refusals.handle_counters(tap, &beat.counters, cx.now);
+                let is_live = cx.cluster.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
+                // A recording is read far ahead of the analysis.
+                let reached_us = if is_live { beat.watermark_us } else { cx.cluster.lowest_position_us() };
+                self.losses.add(tap, incarnation, reached_us, &beat.counters);
                 self.lags.handle_heartbeat(&cx.cluster, cx.now, tap, beat);
             }
             (ToNode::Data(data), Some(RegisteredFeed { tap, incarnation })) => {

@@ -4,6 +4,7 @@ mod samples;
 
 use std::time::Duration;
 
+use crosstap_cluster::node::Node;
 use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
@@ -51,12 +52,13 @@ async fn keep_up(shared: NodeSink, node: Handle) {
         if !shared.may_publish() {
             continue;
         }
-        let sample = Sample::before(status.committed_us, health(&status));
+        let Some(losses) = node.ask(Node::losses).await else { continue };
+        let sample = Sample::before(status.committed_us, health(&status)).with_losses(losses);
         if recording
             .note(record(sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
             .is_some()
         {
-            (is_beginning, recorded) = (false, Some(sample));
+            (is_beginning, recorded) = (false, Some(sample.as_written_after(recorded)));
         }
         rolling_up.note(roll_up_before(sink, layout::minute_of(status.committed_us) + 1).await);
         off_thread(return_spare_memory).await;
@@ -76,7 +78,7 @@ async fn record(
         let first_minute = first_unkept_minute(sink, layout::minute_of(sample.time_us)).await?;
         samples.insert(0, sample.beginning(first_minute));
     }
-    for Sample { time_us, taps } in samples {
+    for Sample { time_us, taps, .. } in samples {
         // The time can stand still, and no file may replace one that is in a roll-up.
         let file = health_file(&format!("{node}-{:x}-{time_us}", rand::random::<u32>()), time_us, &taps);
         sink.put(&file.path, file.bytes).await?;
@@ -105,6 +107,7 @@ impl RepeatedTask {
     }
 }
 
+/// All but the refusals and drops, which depend on the sample's minute.
 fn health(status: &Status) -> Vec<TapHealth> {
     let taps = status.taps.iter().map(|tap| {
         let counters = tap.books.as_ref();
@@ -113,8 +116,8 @@ fn health(status: &Status) -> Vec<TapHealth> {
             site: tap.site.clone(),
             lag_us: tap.lag_us,
             gap_us: tap.gap_us,
-            refused: counters.map(|counters| counters.refused),
-            dropped: counters.and_then(|counters| Some(counters.dropped + counters.capture_drops?)),
+            refused: None,
+            dropped: None,
             clock_correction_us: counters.map_or(0, |counters| counters.clock_correction_us),
             retired: tap.state == TapState::Retired,
         }

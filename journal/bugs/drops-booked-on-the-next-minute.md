@@ -1,0 +1,20 @@
+# `report taps` booked refusals and drops on the next minute, and lost some in a restart
+
+**Found by** an independent tester of the fixes. An independent tester of the operator's tools showed the second half.
+
+**How it showed.** What a tap lost in a minute's last seconds counted in the next minute. A tap had 21,528 packets refused, its agent was restarted within 10 s, and `refused` was 0.
+
+**Cause.** The leader wrote down the agent's running totals every 10 s, as they stood. Nothing said where a minute ended, or what an agent had come to before the next began at zero.
+A reader saw a new start only if the total had fallen.
+
+**Fix.** Every node keeps each agent's totals by the minute of its watermark (`node/losses.rs`). A sample has those of its own minute. Once a minute is over, the leader adds a sample with
+the totals that it ended on. For an agent that has been replaced, it adds that one's last totals and then zeros. These are ordinary samples, microseconds apart, so the format is as it was.
+
+**Rejected on paper.** Null wherever a total rose across a range's edge would be null for every range of a tap that keeps dropping. Sampling more often only narrows the error.
+
+**Cost.** One more small file in a minute that ends on losses, and two for a restart after losses. If several agents with losses follow each other within a minute, the total is null, as for two runs at one time.
+
+**Still open.** A new leader does not know what the last one wrote. So what was lost since that one's last sample counts in the minute of its own first, and an agent that was replaced just then
+is missed. If it wrote the totals again, they could count twice. `a_new_leader_books_drops_on_their_own_minute` is expected to fail.
+
+**Tests.** `upkeep::samples::tests` in `crates/node`. They use the new calls, so it was real processes that failed on the old code.
