@@ -14,11 +14,15 @@ The tester's pauses of 22.5, 23 and 23.5 s now lose no packet. 0.4.0 lost the co
 **The wrong guess** was that any allowance would delay all records after a tap's failure. It need not lengthen the wait for a silent tap.
 
 **The fix caused a bug**, which the reproduction of [L9](l9-narrow-link.md) showed. A busy pipe on a narrow link was given up on only once the cluster trailed by 25 s, not 17,
-since part of its backlog is excused anyway. A busy pipe now asks for no allowance (`only_a_pipe_that_is_not_busy_…`), and four runs were as with 0.4.0.
+since part of its backlog is excused anyway. A busy pipe then asked for no allowance, and four runs were as with 0.4.0.
 
-**Still open.** A tester of that change found that a busy pipe which has been silent for a few seconds trails like a quiet one, but has no allowance. A pause of 23 s
-then had about 3,900 packets refused, as in 0.4.0; one of 22 s had none. Going by the latest frame's age would help after 6 s of silence, but after 4 s the
-first fix refused them too. It was not tried. `a_busy_pipe_that_has_just_fallen_silent_…` is expected to fail.
+**That left a busy pipe which has been silent for a few seconds**, as a tester of that change found. It trails like a quiet one, and a pause of 23 s had about 3,900 packets refused.
+A busy pipe now asks for its latest frame's age, which is nothing while frames flow. After 6 s of silence, 0.5.0 refused packets in two of five runs and the fix in none of five.
+`a_busy_pipe_that_has_just_fallen_silent_…` was an expected failure.
+
+**Still open.** In the first 5 s of its silence a busy pipe holds its watermark, until it knows whether it is [dark](../dark-mirrors.md). A pause that begins then has that much less of `max-lag`:
+after 3 and 4 s of silence, one of 23 s still had packets refused. The cluster has been waiting since the hold began, and `max-lag` is set to end a wait just before busy connections look silent.
+A longer wait would split those, and not holding the watermark would leave records whole that a dark mirror has cut short.
 
 **Cost.** A number more in each heartbeat. A quiet pipe or a card that is heard, and keeps falling behind, is given up on up to 3 s later. A node that has restarted and has not heard the tap
 does not know its delay. The pause is still [a gap](drops-behind-a-backlog.md). No real network card was tried.

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::holdback::Holdback;
 use super::pipe_clock::PipeClock;
-use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress, source_delay_us};
+use super::pipe_pace::{PIPE_DELAY_US, PipePace, Progress};
 use super::recording::Capture;
 use crate::shared::{Delivery, Shared};
 
@@ -202,7 +202,7 @@ impl LiveFeed {
             self.handle_loss(now_us);
         }
         let is_busy = self.guard.is_busy();
-        self.shared.state.lock().buffer.source_delay_us = source_delay_us(is_busy);
+        self.shared.state.lock().buffer.source_delay_us = pace.source_delay_us(now_us, is_busy);
         let progress = pace.handle_round(now_us, is_busy);
         let time_us = match progress {
             Progress::Unknown => return,

@@ -120,11 +120,12 @@ impl PipePace {
             Progress::Reached(awaited_us.min(due_us))
         }
     }
-}
 
-/// A busy pipe's watermark follows its frames. An allowance would only put off the give-up if its link is too narrow.
-pub(super) fn source_delay_us(is_busy: bool) -> u64 {
-    if is_busy { 0 } else { SOURCE_DELAY_US }
+    /// A busy pipe's watermark follows its frames, so it asks only for the latest one's age. More would put off the
+    /// give-up if its link is too narrow.
+    pub fn source_delay_us(&self, now_us: u64, is_busy: bool) -> u64 {
+        if is_busy { now_us.saturating_sub(self.frame_us).min(SOURCE_DELAY_US) } else { SOURCE_DELAY_US }
+    }
 }
 
 #[cfg(test)]
@@ -255,20 +256,20 @@ mod tests {
     }
 
     #[test]
-    fn only_a_pipe_that_is_not_busy_asks_for_more_than_max_lag() {
-        assert_eq!([true, false].map(source_delay_us), [0, PIPE_DELAY_US + CATCH_UP_US]);
+    fn of_pipes_with_fresh_frames_only_one_that_is_not_busy_asks_for_more_than_max_lag() {
+        let pace = after_frames(40_000, 20);
+        let delays_us = [true, false].map(|is_busy| pace.source_delay_us(us(40_000), is_busy));
+        assert_eq!(delays_us, [0, PIPE_DELAY_US + CATCH_UP_US]);
     }
 
-    /// An open bug: see journal/bugs/quiet-pipe-has-less-than-max-lag.md.
     #[test]
-    #[should_panic(expected = "the tap is over max-lag behind when it wakes")]
     fn a_busy_pipe_that_has_just_fallen_silent_can_stall_for_nearly_max_lag() {
-        let mut pace = PipePace::new(2 * SECOND, 24 * SECOND, us(0));
+        let mut pace = after_frames(0, 20);
         let rounds = (0..=6000).step_by(20).map(|ms| pace.handle_round(us(ms), true));
         let Some(Progress::Reached(watermark_us)) = rounds.last() else { panic!("it has no watermark") };
         let woke_us = us(6000) + pace.max_lag_us - SECOND;
         assert!(
-            woke_us - (watermark_us + source_delay_us(true)) <= pace.max_lag_us,
+            woke_us - (watermark_us + pace.source_delay_us(us(6000), true)) <= pace.max_lag_us,
             "the tap is over max-lag behind when it wakes"
         );
     }
