@@ -22,3 +22,7 @@ Each tap's table of activity takes 8 KiB, not 4. The speed was not measured.
 frame. At that tap the bytes are those of a dark mirror. The fix stays, since a needless mark is less harm than whole records that are wrong. That input
 is now `short_connections_that_cease_on_a_link_without_other_frames_are_no_gap`, which is expected to fail. The test of the other fix has routing
 hellos added, and the same assertion.
+
+**Why no rule serves both.** In that input both taps fall silent within milliseconds, after two minutes of 40 connections a second. Now let the traffic go on for a little, and
+the packet broker that feeds both taps fail at that instant, between two connections. It is back before the next frame that the first input has. The two pairs of captures are
+the same, byte for byte, so the other tap is no help either. The second lacks packets, which may be the first of a connection that is seen later, and must have a gap.

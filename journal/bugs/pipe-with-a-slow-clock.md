@@ -18,5 +18,9 @@ With an `idle-timeout` under about 8 s, records can close before the gap begins.
 
 **Still open.** If frames are further apart than the clock's error less `max-skew`, the pipe is byte for byte that of such a ping.
 
+**Why the tool that does not flush stays open too.** Take a frame every 28 ms, a block of them each second, and a buffer of 36. With a true clock and with one that is 0.5 s slow,
+the same frames come at the same times for 25 s, which is longer than records wait. `a_true_and_a_slow_clock_can_give_…` checks that. One case asks for a gap and the other for none,
+and a needless mark is the lesser harm. Such a tool shows itself by ending its deliveries within a frame, but trusting it for that would hide every slow clock behind one.
+
 **Tests.** `pipe_clock::tests` in `crates/agent`. They test new logic, so the tester's script is what failed on the old code. `a_slow_clock_behind_a_sparse_pipe_…` is expected to fail.
 With the fix, all of its records are partial at 0.6 and 1.5 s behind, and all are whole and right with a true clock.

@@ -109,14 +109,26 @@ mod tests {
         assert!(behind_ms(1000, |ms| ms + 700).is_some(), "the slow clock passes for a buffer");
     }
 
-    /// Also open. The tool gets a block of frames each second, and passes on only full buffers of 36 frames.
+    /// When a buffer of 36 frames is full. A tool that does not flush passes on only those.
+    fn filled_ms(stamp_ms: u64, every_ms: u64) -> u64 {
+        300 + (stamp_ms - 300 + 1).next_multiple_of(36 * every_ms)
+    }
+
+    /// So no rule finds the slow clock within the 18 s for which records wait, and trusts the true one.
+    #[test]
+    fn a_true_and_a_slow_clock_can_give_the_same_frames_at_the_same_times_behind_a_tool_that_does_not_flush()
+    {
+        let arrival_ms = |slow_ms: u64| move |ms: u64| (filled_ms(ms, 28) + slow_ms).next_multiple_of(1000);
+        assert!((300..25_000).step_by(28).all(|ms| arrival_ms(0)(ms) == arrival_ms(500)(ms)));
+        assert!(matches!(behind_ms(28, arrival_ms(500)), Some((..9000, _))));
+    }
+
+    /// Also open. The tool gets a block of frames each second.
     #[test]
     #[should_panic(expected = "the buffer passes for a slow clock")]
     fn a_true_clock_is_trusted_behind_a_tool_that_does_not_flush() {
-        let behind = |every_ms: u64| {
-            let filled_ms = |ms: u64| 300 + (ms - 300 + 1).next_multiple_of(36 * every_ms);
-            behind_ms(every_ms as usize, |ms| filled_ms(ms).next_multiple_of(1000))
-        };
+        let behind =
+            |every_ms: u64| behind_ms(every_ms as usize, |ms| filled_ms(ms, every_ms).next_multiple_of(1000));
         assert_eq!((10..30).find_map(behind), None, "the buffer passes for a slow clock");
     }
 }
