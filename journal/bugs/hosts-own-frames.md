@@ -27,14 +27,16 @@ plain ICMP and UDP. The outer headers of one frame in each run are read twice, a
 VXLAN or GRE may bring a mirror or be the mirrored link's traffic, so routers' protocols beside them count.
 Link types without addresses go by the protocol alone. pcapng's flag for the direction is not read.
 
-## Still open
-The host's own TCP beside the tunnel ends the gap, or keeps it from beginning. Ignoring plain TCP once ERSPAN has been seen would make an ordinary link dark for good when an ERSPAN
-session that crosses it ends. Capture only the tunnel. `gaps::a_hosts_own_tcp_beside_the_tunnel_…` in `crates/analyze` is expected to fail.
+## The host's own TCP
+That still ended the gap, or kept it from beginning. After a frame in ERSPAN, TZSP or Juniper's mirror, TCP from or to that tunnel's destination address now counts as no frame,
+if the connections in the tunnel were busy by themselves. They have a table of activity of their own, which only tunnelled frames pay for.
 
-A narrower rule was tried: after a frame in a mirror's tunnel, TCP from or to that tunnel's destination address counts as no frame. The test then passed, with all 547 records partial.
-But a mirror whose connections had all ended, while the host's own went on, became dark for good: 546 of 801 records were partial, where none is without the rule.
-The host's open connections made the tap look busy. Leaving them out of that count would take a check of every packet.
-Also, the host's packets close the batches, so the gap can begin 3 s late. The rule was dropped.
+Two attempts had failed. Ignoring all plain TCP would make an ordinary link dark for good when an ERSPAN session that crosses it ends. Without the second table, the host's open
+connections made a mirror look busy whose own had all ended: 546 of 801 sound records were partial.
+
+The host's packets close the batches, so the gap begins at the last of them before the darkness is known, up to 3 s late. The host's TCP from another address still counts, and so does
+any beside VXLAN or plain GRE. Those are the frames of a link that carries a tunnel and other traffic. The speed was not measured.
 
 ## Tests
 `gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…`, `gaps::what_a_host_says_beside_the_tunnel_…` (which failed on the old code) and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.
+`gaps::a_hosts_own_tcp_beside_the_tunnel_…` was an expected failure. `gaps::a_hosts_own_tcp_all_along_…` and `gaps::a_link_is_not_dark_when_…` guard against the two attempts.

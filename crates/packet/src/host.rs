@@ -1,6 +1,8 @@
 //! Frames that a capturing host may have sent itself, on a port that only listens.
 
-use crate::ip::protocol;
+use std::net::IpAddr;
+
+use crate::ip::{Datagram, protocol};
 use crate::layer::{Layer, Rest};
 use crate::tag::{ether_type, is_vlan};
 use crate::{Frame, link, link_type, tunnel};
@@ -18,20 +20,26 @@ pub struct Stations {
 enum Wrapping {
     /// It may bring the mirror, or be traffic on the mirrored link.
     Tunnel,
-    /// A tunnel that is made for mirrors.
-    Mirror,
+    /// A tunnel that is made for mirrors, with the address that it leads to.
+    Mirror(IpAddr),
+}
+
+/// Looks behind VLAN tags, but behind no label.
+fn outermost_datagram(link_type: u16, data: &[u8]) -> Option<Datagram<'_>> {
+    let (mut layer, mut rest) = link::first(link_type, Rest::new(data, None)).ok()?;
+    while layer == Layer::Ethernet || matches!(layer, Layer::Typed(kind) if is_vlan(kind)) {
+        (layer, rest) = layer.enter(rest).ok()?;
+    }
+    layer.datagram(rest)?.ok()
 }
 
 impl Wrapping {
-    /// Looks behind VLAN tags, but behind no label.
     fn of(link_type: u16, data: &[u8]) -> Option<Wrapping> {
-        let (mut layer, mut rest) = link::first(link_type, Rest::new(data, None)).ok()?;
-        while layer == Layer::Ethernet || matches!(layer, Layer::Typed(kind) if is_vlan(kind)) {
-            (layer, rest) = layer.enter(rest).ok()?;
-        }
-        let datagram = layer.datagram(rest)?.ok().filter(|datagram| datagram.protocol != protocol::TCP)?;
+        let datagram =
+            outermost_datagram(link_type, data).filter(|datagram| datagram.protocol != protocol::TCP)?;
         tunnel::enter(&datagram).ok()?;
-        Some(if tunnel::is_for_mirrors(&datagram) { Wrapping::Mirror } else { Wrapping::Tunnel })
+        let [_, destination] = datagram.addresses.ends();
+        Some(if tunnel::is_for_mirrors(&datagram) { Wrapping::Mirror(destination) } else { Wrapping::Tunnel })
     }
 }
 
@@ -42,6 +50,19 @@ impl Stations {
         if let Some(&addresses) = data.as_chunks().0.first_chunk() {
             *self = Stations { addresses, wrapping: Wrapping::of(link_type, data) };
         }
+    }
+
+    /// Whether that frame came in a tunnel that is made for mirrors.
+    #[inline]
+    pub fn are_mirrored(&self) -> bool {
+        matches!(self.wrapping, Some(Wrapping::Mirror(_)))
+    }
+
+    /// Whether `frame` is TCP beside that tunnel, from or to the host that it leads to.
+    pub fn is_collectors_tcp(&self, frame: &Frame) -> bool {
+        let Some(Wrapping::Mirror(collector)) = self.wrapping else { return false };
+        outermost_datagram(frame.link_type, frame.data)
+            .is_some_and(|own| own.protocol == protocol::TCP && own.addresses.ends().contains(&collector))
     }
 }
 
@@ -60,7 +81,7 @@ impl Frame<'_> {
             (_, link_type::LINUX_SLL) if self.data.get(1) == Some(&OUTGOING) => true,
             (_, link_type::LINUX_SLL2) if self.data.get(10) == Some(&OUTGOING) => true,
             (Some(_), _) if Wrapping::of(self.link_type, self.data).is_some() => false,
-            (Some(Wrapping::Mirror), _) => true,
+            (Some(Wrapping::Mirror(_)), _) => true,
             (Some(Wrapping::Tunnel), _) => is_usual(true),
             (None, link_type::LINUX_SLL | link_type::LINUX_SLL2) => false,
             (None, link_type::ETHERNET) => {

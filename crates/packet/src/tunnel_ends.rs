@@ -33,10 +33,14 @@ impl Addresses {
 
     #[inline(never)]
     fn are_within(self, prefixes: &[IpNet]) -> bool {
-        let is_listed = |address: IpAddr| prefixes.iter().any(|prefix| prefix.contains(&address));
+        self.ends().iter().all(|end| prefixes.iter().any(|prefix| prefix.contains(end)))
+    }
+
+    /// Source, then destination.
+    pub(crate) fn ends(self) -> [IpAddr; 2] {
         match self {
-            Addresses::V4(both) => both.as_chunks::<4>().0.iter().all(|&end| is_listed(end.into())),
-            Addresses::V6(both) => both.as_chunks::<16>().0.iter().all(|&end| is_listed(end.into())),
+            Addresses::V4(both) => [0, 1].map(|end| both.as_chunks::<4>().0[end].into()),
+            Addresses::V6(both) => [0, 1].map(|end| both.as_chunks::<16>().0[end].into()),
         }
     }
 }

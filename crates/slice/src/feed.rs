@@ -7,7 +7,7 @@ use crosstap_packet::{Frame, Marks, Parsed, Parser, Skip, SkipCounts, Stations, 
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
-use crate::darkness::Darkness;
+use crate::darkness::{Activity, Darkness};
 use crate::open_step::Fill;
 use crate::{Batcher, Cutter, Sharding};
 
@@ -41,6 +41,10 @@ struct Intake {
     gap_us: Option<Range<u64>>,
     /// Those of the last packet.
     stations: Stations,
+    /// Of the packets that came in a mirror's tunnel.
+    mirrored: Option<Activity>,
+    /// When the host that such a tunnel leads to last had a packet of its own that did not count as a frame.
+    collectors_us: u64,
 }
 
 impl Intake {
@@ -58,6 +62,10 @@ impl Intake {
         }
         self.counters.packets += 1;
         self.stations.note(frame.link_type, frame.data);
+        if self.stations.are_mirrored() {
+            let connection = Activity::connection(&packet.flow);
+            self.mirrored.get_or_insert_default().note(connection, &packet.brief, frame.time_us);
+        }
         if restamped {
             self.counters.restamped += 1;
             packet.brief.add_marks(Marks::RESTAMPED);
@@ -75,7 +83,12 @@ impl Intake {
     /// The gap that the last frame has shown. It begins no earlier than the packet before that frame.
     #[inline(always)]
     fn take_gap(&mut self) -> Option<Range<u64>> {
-        self.gap_us.take()
+        self.gap_us.take().and_then(|gap_us| self.after_last_packet(gap_us))
+    }
+
+    /// The batches have gone on with the collector's packets while a darkness was in doubt.
+    fn after_last_packet(&self, gap_us: Range<u64>) -> Option<Range<u64>> {
+        (self.collectors_us < gap_us.end).then(|| gap_us.start.max(self.collectors_us)..gap_us.end)
     }
 }
 
@@ -98,7 +111,8 @@ impl Feed {
     /// yet turn out to be darkness. Returns whether the tap is dark.
     pub fn advance(&mut self, now_us: u64) -> bool {
         let (watermark_us, dark_us) = self.darkness.at(now_us, self.batcher.open_step().sorter.activity());
-        dark_us.iter().for_each(|dark_us| self.batcher.add_gap(dark_us.clone()));
+        let gap_us = dark_us.clone().and_then(|dark_us| self.intake.after_last_packet(dark_us));
+        gap_us.into_iter().for_each(|gap_us| self.batcher.add_gap(gap_us));
         self.batcher.advance(watermark_us);
         dark_us.is_some()
     }
@@ -166,7 +180,9 @@ impl<C: Cutter> Feed<C> {
     ) {
         loop {
             let (open_us, origin_us, places) = self.batcher.open_step().free_places();
-            let routine = self.darkness.routine().filter(|&(last_us, _)| last_us >= open_us.start);
+            let is_plain = !self.intake.stations.are_mirrored();
+            let routine =
+                self.darkness.routine().filter(|&(last_us, _)| is_plain && last_us >= open_us.start);
             let (mut last_us, pause_us, end_us) =
                 routine.map_or((0, 0, 0), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
             let (first_us, mut free) = (last_us, places.iter_mut());
@@ -228,7 +244,9 @@ impl<C: Cutter> Feed<C> {
         restamped: bool,
         each: &mut impl FnMut(&Parsed, u64),
     ) {
-        if !self.darkness.pass_frame(time_us) {
+        if self.is_beside_busy_mirror(&Frame { time_us, link_type, wire_len, data })
+            || !self.darkness.pass_frame(time_us)
+        {
             if let Some(packet) = self.parse_slowly(time_us, link_type, wire_len, data, restamped) {
                 each(&packet, time_us);
                 self.batcher.push_parsed(&packet, time_us);
@@ -271,12 +289,15 @@ impl<C: Cutter> Feed<C> {
     ) -> Option<Parsed> {
         let mut parsed = Parsed::default();
         let frame = Frame { time_us, link_type, wire_len, data };
+        let (is_collectors, stations) = (self.is_beside_busy_mirror(&frame), self.intake.stations);
         let is_packet = self.intake.parse(&frame, restamped, &mut parsed);
-        if !self.darkness.pass_frame(time_us) {
+        if is_collectors {
+            self.intake.stations = stations;
+        }
+        if is_collectors || !self.darkness.pass_frame(time_us) {
             let activity = self.batcher.open_step().sorter.activity();
-            let dark_us = if !is_packet
-                && self.may_have_hosts_frames
-                && frame.may_be_hosts_own(&self.intake.stations)
+            let dark_us = if is_collectors
+                || (!is_packet && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.intake.stations))
             {
                 // It shows that time has passed, but not that the mirror works.
                 self.darkness.at(time_us, activity).1
@@ -286,7 +307,19 @@ impl<C: Cutter> Feed<C> {
             self.intake.add_darkness(dark_us);
         }
         self.declare_shown_gap();
+        if is_collectors && is_packet {
+            self.intake.collectors_us = time_us;
+        }
         is_packet.then_some(parsed)
+    }
+
+    /// Whether it is TCP of the host that a mirror is tunnelled to, and the mirror's own connections were busy at the
+    /// last frame. It then says nothing of the mirror.
+    #[inline(always)]
+    fn is_beside_busy_mirror(&self, frame: &Frame) -> bool {
+        self.intake.stations.are_mirrored()
+            && self.intake.stations.is_collectors_tcp(frame)
+            && self.intake.mirrored.as_ref().is_some_and(|mirrored| self.darkness.is_busy(mirrored))
     }
 
     #[inline(always)]

@@ -482,29 +482,56 @@ fn what_a_host_says_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mi
     assert!(!is_dark(&vxlan, bfd), "a link that carried VXLAN is only drained");
 }
 
-/// An open bug: see journal/bugs/hosts-own-frames.md.
+fn in_erspan(inner: &Frame) -> Frame {
+    let mut data = inner.data.clone();
+    data.resize(inner.wire_len as usize, 0);
+    let data = over_ip(1, 47, &[&[0, 0, 0x88, 0xbe][..], &data].concat());
+    Frame { time_us: inner.time_us, is_clients: true, wire_len: data.len() as u32, data }
+}
+
+/// A packet of the host that the mirror is tunnelled to.
+fn ssh(half_seconds: i64) -> Frame {
+    let data = over_ip(2, 6, &[0, 22, 200, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0]);
+    let time_us = START_US + half_seconds * SECOND / 2;
+    Frame { time_us, is_clients: true, wire_len: data.len() as u32, data }
+}
+
+fn has_gap(parts: &[&[Frame]]) -> bool {
+    let mut frames = parts.concat();
+    frames.sort_by_key(|frame| frame.time_us);
+    Folder::of(&[("file", pcap(&frames))])
+        .run("file")
+        .records
+        .iter()
+        .any(|record| !record.missing_taps.is_empty())
+}
+
 #[test]
-#[should_panic(expected = "the host's own TCP passes for the mirror")]
 fn a_hosts_own_tcp_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mirrors_gap() {
     let frames = downloads(1000, 10_000, 20);
-    let in_erspan = |inner: &Frame| {
-        let mut data = inner.data.clone();
-        data.resize(inner.wire_len as usize, 0);
-        let data = over_ip(1, 47, &[&[0, 0, 0x88, 0xbe][..], &data].concat());
-        Frame { time_us: inner.time_us, is_clients: true, wire_len: data.len() as u32, data }
-    };
     let mirrored = |seconds| Vec::from_iter(during(&frames, seconds).iter().map(in_erspan));
-    let is_dark = |own: Vec<Frame>| {
-        let file = pcap(&[mirrored(0..4), own, mirrored(9..11)].concat());
-        Folder::of(&[("file", file)]).run("file").records.iter().any(|record| !record.missing_taps.is_empty())
-    };
-    let ssh = |half_seconds: i64| {
-        let data = over_ip(2, 6, &[0, 22, 200, 0, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0]);
-        let time_us = START_US + half_seconds * SECOND / 2;
-        Frame { time_us, is_clients: true, wire_len: data.len() as u32, data }
-    };
+    let is_dark = |own: Vec<Frame>| has_gap(&[&mirrored(0..4), &own, &mirrored(9..11)]);
     assert!(is_dark(Vec::new()));
     assert!(is_dark((9..18).map(ssh).collect()), "the host's own TCP passes for the mirror");
+}
+
+#[test]
+fn a_hosts_own_tcp_all_along_makes_a_tunnelled_mirror_dark_only_if_that_stops_in_mid_flight() {
+    let frames = Vec::from_iter(downloads(600, 10_000, 20).iter().map(in_erspan));
+    for every_us in [5000, 500_000] {
+        let own = (0..40 * SECOND).step_by(every_us).map(|us| Frame { time_us: START_US + us, ..ssh(0) });
+        let own = Vec::from_iter(own);
+        assert!(!has_gap(&[&frames, &own]), "its connections have ended");
+        assert!(has_gap(&[&during(&frames, 0..4), &own]));
+    }
+}
+
+#[test]
+fn a_link_is_not_dark_when_a_mirrors_tunnel_that_crosses_it_ends() {
+    let frames = downloads(1000, 10_000, 20);
+    let crossing = Vec::from_iter(during(&frames, 0..4).iter().map(in_erspan));
+    let others = Vec::from_iter((0..30).flat_map(|at| download(9000 + at, i64::from(at) * SECOND, 1, 1000)));
+    assert!(!has_gap(&[&crossing, &others, &Vec::from_iter((0..60).map(ssh))]));
 }
 
 #[test]
