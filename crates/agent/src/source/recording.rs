@@ -1,6 +1,6 @@
 //! Traffic that can be read at any speed: files, pipes and any [`FrameSource`].
 
-use std::hash::Hasher;
+use std::hash::{Hash, Hasher};
 use std::io::Read;
 use std::ops::Range;
 use std::time::Duration;
@@ -76,7 +76,14 @@ impl Recording {
 
     fn of_capture(tap: CapturedTap, early: Early<Batches>) -> anyhow::Result<Recording> {
         let mut hasher = SipHasher13::new();
-        let id = tap.identify(&mut hasher)?.then(|| hasher.finish());
+        let is_recognised = tap.identify(&mut hasher)?;
+        if is_recognised && tap.first_us().is_none() {
+            // An idle link's captures all have the same bytes, and each is of another run.
+            for path in tap.paths().filter(|path| path.is_file()) {
+                (path.canonicalize()?, path.metadata()?.modified()?).hash(&mut hasher);
+            }
+        }
+        let id = is_recognised.then(|| hasher.finish());
         Ok(Recording { id, frames: Frames::Captured(Box::new(tap), Box::new(early)) })
     }
 

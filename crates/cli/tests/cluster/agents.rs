@@ -108,6 +108,34 @@ fn a_further_recording_of_one_tap_alone_is_partial_and_does_not_hang() {
     assert!(partial > 0 && partial == records.len() - earlier, "{partial} of {}", records.len());
 }
 
+#[test]
+fn an_idle_links_empty_captures_take_part_in_one_run_after_another() {
+    let mut rig = Rig::start(1, &["a", "idle"], IDLE_TIMEOUT);
+    for hour in 0..3 {
+        let [a, _] = two_files(&rig, &format!("seed=1,start={}", 1_767_229_200 + hour * 3600));
+        let empty = &fs::read(a).unwrap()[..PCAP_HEADER_BYTES];
+        fs::write(rig.dir.path().join(format!("{hour}.pcap")), empty).unwrap();
+        let idle = format!("tap --name idle --read {hour}.pcap");
+        if hour == 2 {
+            succeed(&mut rig.command(&idle));
+        }
+        let busy = Job::start(&mut rig.command("tap --name a --read a.pcap"));
+        if hour == 1 {
+            rig.cluster
+                .wait_for("the run", LIMIT, |status| status.taps[1].state == TapState::Awaited)
+                .unwrap();
+        }
+        if hour < 2 {
+            succeed(&mut rig.command(&idle));
+        }
+        busy.succeeds();
+        rig.cluster.wait_until_finished().unwrap();
+        succeed(&mut rig.command(&idle));
+    }
+    let records = read(&rig.sink(), &mut Labels::default());
+    assert!(!records.is_empty() && records.iter().all(|record| record.missing_taps.is_empty()));
+}
+
 /// An open bug: see journal/bugs/refused-start-of-a-recording.md.
 #[test]
 #[should_panic(expected = "packets were refused")]

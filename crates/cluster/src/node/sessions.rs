@@ -276,7 +276,12 @@ impl TapSession {
             let successor = Successor { is_queued: self.is_queued, waited_us: cx.now - waiting.since };
             let is_vacant =
                 has_waited && !is_attended && successor.may_take_over(departure, review.max_lag_us, cx.now);
-            Some(TapChange::Join { feed: hello.feed, live: hello.live, is_vacant })
+            let Hello { feed, live, .. } = hello;
+            Some(if tap.is_expected() && only_empty_feeds_are_over(&cluster) {
+                TapChange::Admit { feed, live }
+            } else {
+                TapChange::Join { feed, live, is_vacant }
+            })
         };
         self.waiting = change.and(Some(waiting));
         if let Some(change) = change
@@ -353,6 +358,13 @@ fn rejection(
         ),
         _ => None,
     }
+}
+
+/// A feed without a frame is over as soon as it has begun a run. It has had its part in that, unlike one that was
+/// refused for its age, and must not be waited for again.
+fn only_empty_feeds_are_over(cluster: &ClusterState) -> bool {
+    let lowest_us = cluster.lowest_position_us();
+    cluster.taps.iter().all(|tap| tap.retired || tap.until_us == Some(0) || !tap.is_over(lowest_us))
 }
 
 /// A replay finishes its tap. After that no gap would show that the tap's link goes unwatched.
