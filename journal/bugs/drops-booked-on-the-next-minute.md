@@ -10,6 +10,14 @@ A reader saw a new start only if the total had fallen.
 **Fix.** Every node keeps each agent's totals by the minute of its watermark (`node/losses.rs`). A sample has those of its own minute. Once a minute is over, the leader adds a sample with
 the totals that it ended on. For an agent that has been replaced, it adds that one's last totals and then zeros. These are ordinary samples, microseconds apart, so the format is as it was.
 
+| On real processes | 0.5.0 | Now |
+|---|---|---|
+| 998 drops behind a pcapng pipe, whose agent is restarted | 818 | 998 |
+| those by minute, truly 144, 718 and 136 | 145, 538, 135 | 153, 718, 127 |
+| refusals just before a restart | 0 of 21,528 | 20,164 of 20,164 |
+
+A pcapng pipe's batches are held for 2 s, and so its drops count that much early.
+
 **Rejected on paper.** Null wherever a total rose across a range's edge would be null for every range of a tap that keeps dropping. Sampling more often only narrows the error.
 
 **Cost.** One more small file in a minute that ends on losses, and two for a restart after losses. If several agents with losses follow each other within a minute, the total is null, as for two runs at one time.

@@ -58,7 +58,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             .note(record(sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
             .is_some()
         {
-            (is_beginning, recorded) = (false, Some(sample.as_written_after(recorded)));
+            (is_beginning, recorded) = (false, Some(sample.written_after(recorded)));
         }
         rolling_up.note(roll_up_before(sink, layout::minute_of(status.committed_us) + 1).await);
         off_thread(return_spare_memory).await;

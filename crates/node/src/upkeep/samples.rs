@@ -34,7 +34,7 @@ impl Sample {
     }
 
     /// What the sink has once its [`news`](Self::news) are written.
-    pub fn as_written_after(self, last: Option<Sample>) -> Sample {
+    pub fn written_after(self, last: Option<Sample>) -> Sample {
         match last {
             Some(last) if last.time_us == self.time_us => self.with_losses(last.losses),
             _ => self,
@@ -161,7 +161,7 @@ mod tests {
                 let now = sample(second - 4, 0, drops).with_losses(losses.clone());
                 last.take_if(|_| second - 4 == new_leader_s);
                 written.extend(now.news(last.as_ref()).iter().map(|own| (own.time_us, own.taps[0].dropped)));
-                last = Some(now.as_written_after(last));
+                last = Some(now.written_after(last));
             }
         }
         written.sort_unstable();
