@@ -151,13 +151,17 @@ impl Reader {
                 continue;
             };
             let clock = &mut self.clock;
-            let is_watched = self.tail.is_watching(self.current, capture.frames()) || self.search.is_some();
+            let mut recheck = self.tap.recheck.as_mut().filter(|_| !self.lacks_clock);
+            let is_watched = self.tail.is_watching(self.current, capture.frames())
+                || self.search.is_some()
+                || recheck.is_some();
             let mut frames_left = WATCH_FRAMES;
             if self.search.is_none()
                 && !self.lacks_clock
                 && let Some(goes_on) = clock.pass_burst(capture, |burst| each(Event::Burst(burst)))
             {
                 self.tail.add(capture.last_burst(clock.offset_us));
+                recheck.iter_mut().for_each(|recheck| recheck.add(capture.last_burst(clock.offset_us)));
                 if !goes_on {
                     return true;
                 }
@@ -175,6 +179,7 @@ impl Reader {
                         if is_watched {
                             self.search.iter_mut().for_each(|search| search.add(frame));
                             self.tail.add(std::iter::once(frame));
+                            recheck.iter_mut().for_each(|recheck| recheck.add(std::iter::once(frame)));
                         }
                         frames_left -= 1;
                         let goes_on = each(Event::Frame(&frame, repair.restamped | self.lacks_clock));
@@ -315,6 +320,9 @@ impl Reader {
             self.fail(unreadable::fault(&self.tap, obstacle), each);
         }
         self.report_surprises(each);
+        if let Some(fault) = self.tap.recheck.take().and_then(|recheck| recheck.finish()) {
+            self.fail(fault, each);
+        }
         let (clock, name) = (&self.clock, &self.tap.name);
         if clock.shift_us > 0 {
             let shift = seconds(clock.shift_us);

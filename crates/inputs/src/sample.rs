@@ -15,6 +15,7 @@ use crate::tap::CapturedTap;
 /// The smallest sample. It has enough connections to show whether traffic is steady.
 pub const SAMPLE_FRAMES: u64 = 16_384;
 
+#[derive(Default)]
 pub struct Sample {
     pub sightings: Vec<Sighting>,
     pub flows: Flows,
@@ -57,6 +58,10 @@ impl Sample {
         }
     }
 
+    pub fn sightings_only(&self) -> Sample {
+        Sample { sightings: self.sightings.clone(), ..Sample::default() }
+    }
+
     fn fill(
         attempt: &mut Attempt<impl Cutter>,
         sieve: &mut Sieve,
@@ -65,14 +70,7 @@ impl Sample {
         interfaces: &Interfaces,
         max_frames: u64,
     ) -> Sample {
-        let mut sample = Sample {
-            sightings: Vec::new(),
-            flows: Flows::default(),
-            first_us: None,
-            longest_silence_us: 0,
-            is_exhausted: false,
-            is_whole: false,
-        };
+        let mut sample = Sample::default();
         let (mut frames, mut last_us) = (0, u64::MAX);
         let begun =
             files.partition_point(|file| file.head.first_us.is_some_and(|first_us| first_us < from_us));
@@ -116,7 +114,7 @@ impl Sample {
 
     /// Returns how many frames there were.
     #[inline(never)]
-    fn add_all<'f>(
+    pub fn add_all<'f>(
         &mut self,
         frames: impl Iterator<Item = Frame<'f>>,
         attempt: &mut Attempt<impl Cutter>,

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crosstap_capture::{Compression, Interfaces, Sorting};
 
-use crate::clocks::StepFinder;
+use crate::clocks::{Recheck, StepFinder};
 use crate::input::Input;
 use crate::pump::AHEAD_BYTES;
 use crate::{EarlyEnd, Pipe, Reader, coverage, unreadable};
@@ -41,6 +41,7 @@ pub struct CapturedTap {
     pub(crate) may_be_unreadable: bool,
     pub(crate) first_stamp_us: Option<u64>,
     pub(crate) step_finder: Option<StepFinder>,
+    pub(crate) recheck: Option<Box<Recheck>>,
 }
 
 /// What it means if other taps go on after this one's last frame.
@@ -78,6 +79,7 @@ impl CapturedTap {
             all_until_us: 0,
             are_ends_known: false,
             step_finder: None,
+            recheck: None,
             may_be_unreadable: false,
         }
     }
@@ -121,6 +123,10 @@ impl CapturedTap {
         })
     }
 
+    pub(crate) fn has_long_pipe(&self) -> bool {
+        !self.files.iter().all(|file| file.is_repeatable())
+    }
+
     pub(crate) fn corrected(&self, time_us: u64) -> u64 {
         time_us.saturating_add_signed(-self.clock_offset_us)
     }
@@ -158,7 +164,7 @@ impl CapturedTap {
         if self.files[around].windows(2).any(overlaps) { own.with_overlap() } else { own }
     }
 
-    /// The memory that its pipes, its decompressor and its sorter hold.
+    /// The memory that its pipes, their samples, its decompressor and its sorter hold.
     pub fn held_bytes(&self) -> usize {
         let pipes = self
             .files
@@ -168,7 +174,8 @@ impl CapturedTap {
         let decompressors =
             self.files.iter().filter_map(|file| file.compression).map(Compression::memory_bytes);
         let sorters = (0..self.files.len()).map(|at| self.sorting(at).memory_bytes());
-        pipes.sum::<usize>() + decompressors.max().unwrap_or(0) + sorters.max().unwrap_or(0)
+        let recheck = self.recheck.as_ref().map_or(0, |_| Recheck::BYTES);
+        pipes.sum::<usize>() + recheck + decompressors.max().unwrap_or(0) + sorters.max().unwrap_or(0)
     }
 
     /// Hashes what its frames and gaps depend on. Returns false if it has a pipe, which cannot be recognised.

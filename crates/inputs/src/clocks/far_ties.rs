@@ -14,8 +14,8 @@ use crate::sieve::Role;
 const PARTS: usize = 8;
 const MIN_PART_US: i64 = 1_000_000;
 
-/// Those comparisons of the `wholes` that can be trusted.
-pub fn find(starts: &[Sample], wholes: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
+/// Those comparisons of the `wholes` that can be trusted, given what time the samples of the starts cover.
+pub fn find(starts_us: &[Range<i64>], wholes: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
     let mut answers = BTreeMap::<_, Vec<_>>::new();
     super::for_each_match(wholes, |(from, first), (to, second)| {
         if second.role == Role::Answer {
@@ -27,7 +27,7 @@ pub fn find(starts: &[Sample], wholes: &[Sample], tolerance_us: i64) -> BTreeMap
             });
         }
     });
-    let [starts_us, wholes_us] = [starts, wholes].map(|samples| Vec::from_iter(samples.iter().map(span_us)));
+    let wholes_us = Vec::from_iter(wholes.iter().map(span_us));
     let mut comparisons = super::compare(wholes, tolerance_us);
     comparisons.retain(|&(a, b), comparison| {
         let (Some(ahead_us), Some(answers)) = (ahead_us(*comparison), answers.get(&(a, b))) else {
@@ -39,7 +39,7 @@ pub fn find(starts: &[Sample], wholes: &[Sample], tolerance_us: i64) -> BTreeMap
         };
         // Otherwise the taps shared nothing for a time that both starts cover, and then something changed.
         let starts_lie_apart =
-            2 * len_us(&common_us(&starts_us)) < len_us(&starts_us[a]).min(len_us(&starts_us[b]));
+            2 * len_us(&common_us(starts_us)) < len_us(&starts_us[a]).min(len_us(&starts_us[b]));
         starts_lie_apart && holds_throughout(ahead_us, answers, common_us(&wholes_us), tolerance_us)
     });
     comparisons
@@ -79,7 +79,7 @@ fn ahead_us(comparison: Comparison) -> Option<i64> {
     }
 }
 
-fn span_us(sample: &Sample) -> Range<i64> {
+pub fn span_us(sample: &Sample) -> Range<i64> {
     let times_us = || sample.sightings.iter().map(|sighting| sighting.time_us as i64);
     times_us().min().unwrap_or(0)..times_us().max().unwrap_or(0)
 }

@@ -7,6 +7,7 @@ mod discord;
 mod far_ties;
 mod network;
 mod pair;
+mod recheck;
 mod senders;
 mod steps;
 
@@ -18,6 +19,7 @@ use rayon::prelude::*;
 
 use self::network::{Network, Offset};
 use self::pair::{Comparison, Delays};
+pub use self::recheck::Recheck;
 pub use self::steps::{StepFinder, Steps};
 use crate::coverage::margin_us;
 use crate::early::{self, Attempt, Early, EarlyReader};
@@ -62,7 +64,8 @@ pub fn align<R: EarlyReader>(
     let wholes = samples.iter().any(|sample| !sample.is_whole).then(|| sample_to_ends(taps));
     if let Some(wholes) = wholes.as_ref().filter(|_| !network.is_connected()) {
         // An offset that is longer than the starts leaves them nothing in common.
-        network = network.tied_by(far_ties::find(&samples, wholes, tolerance_us));
+        let starts_us = Vec::from_iter(samples.iter().map(far_ties::span_us));
+        network = network.tied_by(far_ties::find(&starts_us, wholes, tolerance_us));
     }
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
@@ -97,7 +100,12 @@ pub fn align<R: EarlyReader>(
         );
     }
     if network.conflicts().next().is_none() {
+        let kept = wholes.as_ref().filter(|_| taps.iter().any(CapturedTap::has_long_pipe));
+        let kept = kept.map(|wholes| wholes.iter().map(Sample::sightings_only).collect());
         mark_discord(taps, &samples, wholes, &network, &offsets, tolerance_us);
+        if let Some(wholes) = kept {
+            recheck::prepare(taps, &samples, wholes, offsets, tolerance_us);
+        }
     }
     (samples, early)
 }
