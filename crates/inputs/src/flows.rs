@@ -121,9 +121,9 @@ impl Direction {
 }
 
 impl Flows {
-    /// Returns the name of the packet's direction, if that was being followed already.
+    /// Returns the name of the packet's direction and whether it has shown a SYN, if it was being followed already.
     #[inline(always)]
-    pub fn add(&mut self, packet: &Parsed, time_us: u64) -> Option<Name> {
+    pub fn add(&mut self, packet: &Parsed, time_us: u64) -> Option<(Name, bool)> {
         self.add_if(packet, time_us, !self.is_full())
     }
 
@@ -133,7 +133,12 @@ impl Flows {
     }
 
     #[inline(always)]
-    fn add_if(&mut self, Parsed { flow, brief, .. }: &Parsed, time_us: u64, takes_new: bool) -> Option<Name> {
+    fn add_if(
+        &mut self,
+        Parsed { flow, brief, .. }: &Parsed,
+        time_us: u64,
+        takes_new: bool,
+    ) -> Option<(Name, bool)> {
         let last_us = std::mem::replace(&mut self.span_us.get_or_insert((time_us, time_us)).1, time_us);
         self.longest_silence_us = self.longest_silence_us.max(time_us.saturating_sub(last_us));
         if brief.flags().any(Flags::SYN) {
@@ -141,7 +146,7 @@ impl Flows {
         }
         if let Some(direction) = self.directions.get_mut(flow) {
             direction.add(brief, time_us);
-            return Some(direction.name);
+            return Some((direction.name, direction.opened));
         }
         if takes_new {
             self.open(flow, brief, time_us);

@@ -126,8 +126,15 @@ impl Sample {
             |packet, time_us| {
                 let known = self.flows.add(packet, time_us);
                 if let Some(sieve) = &mut sieve {
-                    let name = if let Some(name) = known { name } else { Name::of(&packet.flow) };
-                    sieve.add(Sighted { segment: packet.brief, time_us, name, is_known: known.is_some() });
+                    let (name, follows_syn) =
+                        if let Some(known) = known { known } else { (Name::of(&packet.flow), false) };
+                    sieve.add(Sighted {
+                        segment: packet.brief,
+                        time_us,
+                        name,
+                        is_known: known.is_some(),
+                        follows_syn,
+                    });
                 }
             },
         )

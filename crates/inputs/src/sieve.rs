@@ -40,6 +40,8 @@ pub struct Sighting {
     /// It follows at once on what it answers or copies. An echo, or a direction's first packet at this
     /// tap, may come after any length of silence.
     pub is_prompt: bool,
+    /// See [`Sighted::follows_syn`].
+    pub follows_syn: bool,
 }
 
 pub struct Sieve {
@@ -98,7 +100,7 @@ impl Sieve {
         }
     }
 
-    fn note_numbers(&mut self, Sighted { ref segment, time_us, name, is_known }: Sighted) {
+    fn note_numbers(&mut self, Sighted { ref segment, time_us, name, is_known, follows_syn }: Sighted) {
         let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, Numbers::of(segment));
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
         let is_distinct = segment.ip_id() != 0 || has_timestamps;
@@ -115,6 +117,7 @@ impl Sieve {
                     is_repeated: false,
                     is_distinct,
                     is_prompt,
+                    follows_syn,
                 });
             }
         };
@@ -167,6 +170,8 @@ pub struct Sighted {
     pub name: Name,
     /// Its direction has had an earlier packet.
     pub is_known: bool,
+    /// One of those was a SYN, so it answers nothing that was sent before the capture.
+    pub follows_syn: bool,
 }
 
 /// What a packet may be matched by.

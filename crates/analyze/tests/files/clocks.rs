@@ -362,13 +362,33 @@ fn a_long_step_after_the_first_connection_is_a_gap() {
     assert_step_spoils_no_whole_record(&a, &b, 1, 3600 * SECOND);
 }
 
-/// An open bug: see journal/bugs/clock-steps-that-hide.md.
 #[test]
-#[should_panic(expected = "a whole record is wrong after 1 s")]
 fn a_step_of_under_a_minute_after_the_first_connection_is_a_gap() {
     let one = |at: u16| download(2_000 + at, i64::from(at) * SECOND, 1, 1000);
     let (b, a) = split(&Vec::from_iter((0..7000).flat_map(one)));
     assert_step_spoils_no_whole_record(&a, &b, 1, 30 * SECOND);
+}
+
+#[test]
+fn a_short_step_after_the_first_connection_is_a_gap_on_either_side() {
+    let one = |at: u16| download(2_000 + at, i64::from(at) * SECOND, 1, 1000);
+    let (clients, servers) = split(&Vec::from_iter((0..300).flat_map(one)));
+    for (a, b) in [(&clients, &servers), (&servers, &clients)] {
+        assert_step_spoils_no_whole_record(a, b, 1, 25 * SECOND);
+    }
+}
+
+/// The first connection's ACK is lost, and its segment is resent 2 s later past the other tap.
+#[test]
+fn a_first_answer_that_a_retransmission_explains_is_no_step() {
+    let first = download(1, 0, 1, 1000);
+    let one = |at: u16| download(2_000 + at, i64::from(at) * 5 * SECOND, 1, 1000);
+    let (a, b) = split(&Vec::from_iter((1..100).flat_map(one)));
+    let resent = shifted(&first[3..4], 2 * SECOND);
+    // Its original passed the ACK's tap, or came before the captures.
+    for seen in [&first[..5], &first[4..5]] {
+        assert_left_alone(&run_sorted(&[seen, &a], &[&resent, &b]));
+    }
 }
 
 /// The two sides of 150 s of steady downloads. Each is over 8 MiB, and many times its first sample.

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use foldhash::HashMap;
+
 use super::network::Offset;
 use super::pair::QUICK_US;
 use crate::sample::Sample;
@@ -13,6 +15,7 @@ const MIN_RUN: usize = 4;
 /// A queue between two taps may hold a packet this much longer.
 const QUEUE_US: i64 = 750_000;
 /// Fewer will do at the start, if they are off by over this and by about a tap's longest silence, as before a step.
+/// A shorter step needs an answer that no retransmission explains.
 const LONG_STEP_US: u64 = 60_000_000;
 /// They will at either end of whole captures too, if they are packets that cannot be retransmissions, and off by over this.
 const LONGEST_QUEUE_US: u64 = 5_000_000;
@@ -29,6 +32,8 @@ struct Witness {
     agrees: bool,
     is_answer: bool,
     is_off_by_silence: bool,
+    /// An answer to what was sent during the capture, and which no tap shows before it. A step can lie in a silence.
+    is_unasked: bool,
     is_far_copy: bool,
 }
 
@@ -73,6 +78,13 @@ fn witnesses(
 ) -> BTreeMap<(usize, usize), Vec<Witness>> {
     let correction =
         |tap: usize| offsets[tap].as_ref().map_or((0, 0), |offset| (offset.ahead_us, offset.error_us.abs()));
+    let mut asked_us = HashMap::<u64, u64>::default();
+    for (tap, sample) in samples.iter().enumerate() {
+        for question in sample.sightings.iter().filter(|sighting| sighting.role == Role::Question) {
+            let time_us = question.time_us.saturating_add_signed(-correction(tap).0);
+            asked_us.entry(question.hash).and_modify(|us| *us = time_us.min(*us)).or_insert(time_us);
+        }
+    }
     let mut pairs = BTreeMap::<_, Vec<_>>::new();
     super::for_each_match(samples, |(from, first), (to, second)| {
         let [(from_us, from_error_us), (to_us, to_error_us)] =
@@ -92,11 +104,16 @@ fn witnesses(
                 && [from, to]
                     .iter()
                     .any(|&tap| samples[tap].longest_silence_us.abs_diff(off_us) < off_us / 10);
+            let is_unasked = second.role == Role::Answer
+                && second.follows_syn
+                && asked_us[&second.hash] > to_us + limit_us as u64
+                && [from, to].iter().any(|&tap| samples[tap].longest_silence_us + limit_us as u64 >= off_us);
             pairs.entry((from.min(to), from.max(to))).or_default().push(Witness {
                 times_us,
                 agrees: !is_impossible,
                 is_answer: second.role == Role::Answer,
                 is_off_by_silence,
+                is_unasked,
                 is_far_copy: is_copy
                     && off_us > LONGEST_QUEUE_US
                     && samples[from].is_whole
@@ -114,8 +131,10 @@ fn spans_us(witnesses: &[Witness]) -> Vec<Range<u64>> {
     for run in witnesses.chunk_by(|a, b| a.agrees == b.agrees) {
         let start = end;
         end += run.len();
-        let is_before_step =
-            start == 0 && end < witnesses.len() && run.iter().all(|witness| witness.is_off_by_silence);
+        let is_before_step = start == 0
+            && end < witnesses.len()
+            && (run.iter().all(|witness| witness.is_off_by_silence)
+                || run.iter().any(|witness| witness.is_unasked));
         let is_at_edge = (start == 0) != (end == witnesses.len());
         let is_beside_step = is_at_edge && run.iter().any(|witness| witness.is_far_copy);
         if !run[0].agrees && (run.len() >= MIN_RUN || is_before_step || is_beside_step) {

@@ -15,7 +15,11 @@ const PARTS: usize = 8;
 const MIN_PART_US: i64 = 1_000_000;
 
 /// Those comparisons of the `wholes` that can be trusted, given what time the samples of the starts cover.
-pub fn find(starts_us: &[Range<i64>], wholes: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
+pub fn find(
+    starts_us: &[Range<i64>],
+    wholes: &[Sample],
+    tolerance_us: i64,
+) -> BTreeMap<(usize, usize), Comparison> {
     let mut answers = BTreeMap::<_, Vec<_>>::new();
     super::for_each_match(wholes, |(from, first), (to, second)| {
         if second.role == Role::Answer {
