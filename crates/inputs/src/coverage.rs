@@ -115,7 +115,7 @@ impl AlignedSamples<'_> {
         if lead_us <= TOGETHER_US {
             return false;
         }
-        let midstream = || flows.directions.iter().filter(|(_, direction)| !direction.opened);
+        let midstream = || flows.directions.iter().filter(|(_, direction)| direction.is_midstream);
         let joined =
             || midstream().filter(|(_, own)| self.time_us(tap, own.first_us) < first_us + self.margin_us);
         // This needs no exact clock, so it can judge a lead that clocks and round trips might explain.
@@ -145,7 +145,7 @@ impl AlignedSamples<'_> {
         };
         // Steady traffic that a capture joins is in mid-connection, unless no connection ever gets anywhere.
         let is_joined = is_minority(midstream().map(was_rerouted))
-            || flows.directions.values().all(|direction| direction.opened && !direction.has_data);
+            || flows.directions.values().all(|direction| !direction.is_midstream && !direction.has_data);
         // Long connections can keep a tap busy though few begin.
         let is_busy = lead_us > UNUSUAL * flows.longest_silence_us && joined().count() >= BUSY_DIRECTIONS;
         midstream().any(was_answered_unseen)

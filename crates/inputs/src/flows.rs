@@ -45,6 +45,8 @@ pub struct Direction {
     name: Name,
     pub first_us: u64,
     pub last_us: u64,
+    /// Its first packet was no SYN. The ports may have been opened anew since.
+    pub is_midstream: bool,
     /// It has shown a SYN, a FIN or reset, and payload.
     pub opened: bool,
     pub closed: bool,
@@ -160,6 +162,7 @@ impl Flows {
             name: Name::of(flow),
             first_us: time_us,
             last_us: time_us,
+            is_midstream: !first.flags().any(Flags::SYN),
             opened: false,
             closed: false,
             has_data: false,

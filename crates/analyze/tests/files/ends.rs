@@ -494,7 +494,23 @@ fn a_late_start_shows_though_every_port_is_in_use_then_and_again_later() {
     }
 }
 
-/// An open bug: see journal/bugs/late-start-at-a-route-change.md.
+/// No connection both opens and closes before the start, and every port is opened again after it.
+#[test]
+fn a_late_start_shows_among_long_connections_whose_ports_are_reused() {
+    let one = |at: u16| {
+        let start_us = i64::from(at / 60) * 13 * SECOND + i64::from(at % 60) * 20_000 - 2 * SECOND;
+        let mut frames = download(20_000 + at % 60, start_us, 24, 500_000);
+        for frame in &mut frames {
+            [38, 42].into_iter().for_each(|byte| frame.data[byte] += (at / 60) as u8);
+        }
+        frames
+    };
+    let (other, frames) = (download(1, 0, 29, SECOND), merged(&Vec::from_iter((0..180).flat_map(one)), &[]));
+    assert!(!two_taps(&other, &during(&frames, 0..30)).partial().contains(&true));
+    assert!(two_taps(&other, &during(&frames, 3..30)).partial()[0], "a late start is unmarked");
+}
+
+/// It cannot be known: see journal/bugs/late-start-at-a-route-change.md.
 #[test]
 #[should_panic(expected = "a complete capture has partial records")]
 fn lone_resets_at_a_tap_that_the_route_moves_to_are_no_late_start() {
@@ -512,7 +528,7 @@ fn lone_resets_at_a_tap_that_the_route_moves_to_are_no_late_start() {
     assert!(!run(40).partial().contains(&true), "a complete capture has partial records");
 }
 
-/// Likewise.
+/// An open bug: see journal/bugs/late-start-at-a-route-change.md.
 #[test]
 #[should_panic(expected = "a complete capture has partial records")]
 fn acks_that_move_to_a_new_tap_are_no_late_start_though_all_their_ports_are_reused() {
