@@ -41,6 +41,14 @@ impl Name {
     }
 }
 
+/// What the earlier packets of its direction say of a packet.
+#[derive(Clone, Copy)]
+pub struct Known {
+    pub name: Name,
+    pub follows_syn: bool,
+    pub is_stale: bool,
+}
+
 pub struct Direction {
     name: Name,
     pub first_us: u64,
@@ -123,9 +131,9 @@ impl Direction {
 }
 
 impl Flows {
-    /// Returns the name of the packet's direction and whether it has shown a SYN, if it was being followed already.
+    /// Returns what is known of the packet, if its direction was being followed already.
     #[inline(always)]
-    pub fn add(&mut self, packet: &Parsed, time_us: u64) -> Option<(Name, bool)> {
+    pub fn add(&mut self, packet: &Parsed, time_us: u64) -> Option<Known> {
         self.add_if(packet, time_us, !self.is_full())
     }
 
@@ -140,15 +148,17 @@ impl Flows {
         Parsed { flow, brief, .. }: &Parsed,
         time_us: u64,
         takes_new: bool,
-    ) -> Option<(Name, bool)> {
+    ) -> Option<Known> {
         let last_us = std::mem::replace(&mut self.span_us.get_or_insert((time_us, time_us)).1, time_us);
         self.longest_silence_us = self.longest_silence_us.max(time_us.saturating_sub(last_us));
         if brief.flags().any(Flags::SYN) {
             self.openings[usize::from(brief.flags().any(Flags::ACK))] += 1;
         }
         if let Some(direction) = self.directions.get_mut(flow) {
+            let before = (direction.next_seq, direction.acks);
             direction.add(brief, time_us);
-            return Some((direction.name, direction.opened));
+            let is_stale = before == (direction.next_seq, direction.acks);
+            return Some(Known { name: direction.name, follows_syn: direction.opened, is_stale });
         }
         if takes_new {
             self.open(flow, brief, time_us);

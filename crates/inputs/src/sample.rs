@@ -7,7 +7,7 @@ use crosstap_packet::Frame;
 use crosstap_slice::Cutter;
 
 use crate::early::Attempt;
-use crate::flows::{Flows, Name};
+use crate::flows::{Flows, Known, Name};
 use crate::input::Input;
 use crate::sieve::{Sieve, Sighted, Sighting};
 use crate::tap::CapturedTap;
@@ -126,14 +126,18 @@ impl Sample {
             |packet, time_us| {
                 let known = self.flows.add(packet, time_us);
                 if let Some(sieve) = &mut sieve {
-                    let (name, follows_syn) =
-                        if let Some(known) = known { known } else { (Name::of(&packet.flow), false) };
+                    let Known { name, follows_syn, is_stale } = if let Some(known) = known {
+                        known
+                    } else {
+                        Known { name: Name::of(&packet.flow), follows_syn: false, is_stale: false }
+                    };
                     sieve.add(Sighted {
                         segment: packet.brief,
                         time_us,
                         name,
                         is_known: known.is_some(),
                         follows_syn,
+                        is_stale,
                     });
                 }
             },

@@ -100,7 +100,10 @@ impl Sieve {
         }
     }
 
-    fn note_numbers(&mut self, Sighted { ref segment, time_us, name, is_known, follows_syn }: Sighted) {
+    fn note_numbers(
+        &mut self,
+        Sighted { ref segment, time_us, name, is_known, follows_syn, is_stale }: Sighted,
+    ) {
         let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, Numbers::of(segment));
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
         let is_distinct = segment.ip_id() != 0 || has_timestamps;
@@ -114,7 +117,8 @@ impl Sieve {
                     role,
                     time_us,
                     ttl: segment.ttl(),
-                    is_repeated: false,
+                    // Nothing tells it from an earlier packet that the sample may lack, as with keep-alives.
+                    is_repeated: role == Role::Itself && is_stale && !is_distinct,
                     is_distinct,
                     is_prompt,
                     follows_syn,
@@ -172,6 +176,8 @@ pub struct Sighted {
     pub is_known: bool,
     /// One of those was a SYN, so it answers nothing that was sent before the capture.
     pub follows_syn: bool,
+    /// It sends and acknowledges no more than those.
+    pub is_stale: bool,
 }
 
 /// What a packet may be matched by.

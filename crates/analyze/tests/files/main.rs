@@ -6,5 +6,6 @@ mod ends;
 mod gaps;
 mod grouping;
 mod pipes;
+mod rotations;
 mod unnoticed;
 mod unreadable;

@@ -1,0 +1,47 @@
+//! Rotations of light links: idle connections, a clock step, and a file that is missing.
+
+use crate::build::*;
+
+/// Six minutes of short downloads.
+fn light(every_s: u16) -> Vec<Frame> {
+    let one = |at: u16| download(20_000 + at, i64::from(at * every_s) * SECOND + 500_000, 1, 1000);
+    Vec::from_iter((0..360 / every_s).flat_map(one))
+}
+
+/// A file for each minute, as `tcpdump -G` writes them. The frames stay in their order.
+fn by_minute(frames: &[Frame]) -> Vec<(String, Vec<u8>)> {
+    let minute = |frame: &Frame| (frame.time_us - START_US) / (60 * SECOND);
+    let file = |part: &[Frame]| (format!("east/e-20260101-000{}00.pcap", minute(&part[0])), pcap(part));
+    frames.chunk_by(|a, b| minute(a) == minute(b)).map(file).collect()
+}
+
+fn run(files: &[(String, Vec<u8>)]) -> Run {
+    Folder::of(&Vec::from_iter(files.iter().map(|(name, bytes)| (&**name, bytes.clone())))).run("east")
+}
+
+fn sorted(mut frames: Vec<Frame>) -> Vec<Frame> {
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+/// A download that has one segment at once, and then only the server's keep-alives until its next.
+fn idle(port: u16, start_us: i64, every_s: i64, until_s: i64) -> Vec<Frame> {
+    let mut frames = download(port, start_us, 2, 100_000);
+    let (mut probe, answer) = (frames[3].clone(), frames[4].clone());
+    probe.wire_len = 54;
+    probe.data[16..18].copy_from_slice(&40u16.to_be_bytes());
+    probe.data[38..42].copy_from_slice(&500_999u32.to_be_bytes());
+    frames[5..].iter_mut().for_each(|frame| frame.time_us += until_s * SECOND);
+    let round = [probe, answer];
+    frames.extend((1..=(until_s - 1) / every_s).flat_map(|at| shifted(&round, at * every_s * SECOND)));
+    without_ip_ids(frames)
+}
+
+#[test]
+fn keep_alives_that_all_look_the_same_do_not_split_a_rotation() {
+    for every_s in [30, 45] {
+        let idle = (0..3).flat_map(|at| idle(100 + at, SECOND + i64::from(at) * 1_300_000, every_s, 350));
+        let run = run(&by_minute(&sorted(idle.chain(light(1)).collect())));
+        assert_eq!((run.taps, run.offsets_us), (vec!["east".to_owned()], vec![0]));
+    }
+}
