@@ -43,7 +43,10 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
             continue;
         };
         let longest_skip = u64::from(was.longest_skip.max(now.longest_skip));
-        let skips = u64::from(ahead(now.lowest_seq, was.next_seq)) > UNUSUAL * longest_skip;
+        // A keep-alive without payload stands one before the next byte.
+        let may_be_probes = was.lowest_seq == was.next_seq;
+        let next_seq = was.next_seq.wrapping_add(may_be_probes.into());
+        let skips = u64::from(ahead(now.lowest_seq, next_seq)) > UNUSUAL * longest_skip;
         if skips || now.has_data {
             (carried_on, skipped) = (carried_on + 1, skipped + u32::from(skips));
         }

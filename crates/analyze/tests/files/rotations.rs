@@ -45,3 +45,9 @@ fn keep_alives_that_all_look_the_same_do_not_split_a_rotation() {
         assert_eq!((run.taps, run.offsets_us), (vec!["east".to_owned()], vec![0]));
     }
 }
+
+#[test]
+fn data_that_follows_a_file_of_keep_alives_shows_no_missing_file() {
+    let run = run(&by_minute(&sorted([idle(100, SECOND, 15, 180), light(1)].concat())));
+    assert!(!run.partial().contains(&true));
+}
