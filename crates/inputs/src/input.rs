@@ -7,7 +7,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::Context;
-use crosstap_capture::{CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces, Sorting};
+use crosstap_capture::{
+    CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces, Repair, Sorting,
+};
 use crosstap_packet::{Frame, TcpSearch};
 use rayon::prelude::*;
 
@@ -48,6 +50,7 @@ pub struct Input {
 pub struct Head {
     /// `None` if there is no frame.
     pub first_us: Option<u64>,
+    /// The highest timestamp, without what a step back adds to later ones.
     pub reached_us: u64,
     /// See [`CaptureFile::has_restarted`].
     pub restarts: bool,
@@ -153,19 +156,19 @@ impl Input {
     fn look_at_head(&mut self, trusts: bool) -> Option<CaptureFile> {
         self.head.starts_calmly = trusts;
         let (mut head, mut frames, mut repeats, mut is_coarse) = (Head::default(), 0, 0, true);
-        let (mut search, mut bytes) = (TcpSearch::default(), 0);
-        let capture = self.look_at_frames(&Interfaces::All, |frame| {
+        let (mut search, mut bytes, mut last_us) = (TcpSearch::default(), 0, 0);
+        let capture = self.look_at_stamps(&Interfaces::All, |frame, stamp_us| {
             search.add(*frame);
             bytes += frame.data.len() as u64 + RECORD_HEADER_BYTES;
-            repeats += u64::from(head.first_us.is_some() && frame.time_us == head.reached_us);
+            repeats += u64::from(head.first_us.is_some() && frame.time_us == last_us);
             is_coarse &= frame.time_us.is_multiple_of(1_000_000);
             head.first_us.get_or_insert(frame.time_us);
-            (head.reached_us, frames) = (frame.time_us, frames + 1);
+            (head.reached_us, last_us, frames) = (head.reached_us.max(stamp_us), frame.time_us, frames + 1);
             frames < HEAD_FRAMES
         });
         head.restarts = capture.as_ref().is_some_and(CaptureFile::has_restarted);
         head.starts_calmly = self.is_repeatable() && capture.as_ref().is_some_and(CaptureFile::starts_calmly);
-        head.lacks_clock = 2 * repeats > frames && (is_coarse || head.first_us == Some(head.reached_us));
+        head.lacks_clock = 2 * repeats > frames && (is_coarse || head.first_us == Some(last_us));
         head.is_readable = search.is_done() && search.warning().is_none();
         head.frame_bytes = bytes / frames.max(1);
         self.head = head;
@@ -243,24 +246,38 @@ impl Input {
         interfaces: &Interfaces,
         mut each: impl FnMut(&Frame) -> bool,
     ) -> Option<CaptureFile> {
+        self.look_at_stamps(
+            interfaces,
+            #[inline(always)]
+            |frame, _| each(frame),
+        )
+    }
+
+    /// Also shows each frame's time by the capture's own clock, which may step back.
+    fn look_at_stamps(
+        &self,
+        interfaces: &Interfaces,
+        mut each: impl FnMut(&Frame, u64) -> bool,
+    ) -> Option<CaptureFile> {
         let mut capture = self.open_preview(interfaces)?;
-        while capture.next_frame().ok().flatten().is_some_and(|frame| each(&frame))
+        while let Ok(Some((frame, Repair { shift_us, .. }))) = capture.next_with_repair()
+            && each(&frame, frame.time_us.saturating_sub(shift_us))
             && capture.burst().is_none_or(|mut burst| {
                 burst.all(
                     #[inline(always)]
-                    |frame| each(&frame),
+                    |frame| each(&frame, frame.time_us.saturating_sub(shift_us)),
                 )
             })
         {}
         Some(capture)
     }
 
-    /// The time of the last frame, unless that is after `limit_us`.
+    /// The highest timestamp that is believed, unless that is after `limit_us`.
     pub fn end_by(&self, limit_us: u64) -> Option<u64> {
         if self.last_us.get().is_none() && self.head.reached_us <= limit_us {
             let mut last_us = 0;
-            self.look_at_frames(&Interfaces::All, |frame| {
-                last_us = frame.time_us;
+            self.look_at_stamps(&Interfaces::All, |_, stamp_us| {
+                last_us = last_us.max(stamp_us);
                 last_us <= limit_us
             });
             if last_us <= limit_us {

@@ -51,3 +51,17 @@ fn data_that_follows_a_file_of_keep_alives_shows_no_missing_file() {
     let run = run(&by_minute(&sorted([idle(100, SECOND, 15, 180), light(1)].concat())));
     assert!(!run.partial().contains(&true));
 }
+
+#[test]
+fn a_step_back_within_a_file_does_not_split_a_rotation() {
+    // With these, the step lies beyond the head of its file, or the next file answers what that ends with.
+    let idle = (0..9).flat_map(|at| idle(100 + at, 188 * SECOND + i64::from(at) * 10_000, 3, 30));
+    for more in [Vec::new(), download(1, 0, 17_000, 20_000), idle.collect()] {
+        let frames = sorted([light(1), more].concat());
+        let run = run(&by_minute(
+            &[during(&frames, 0..150), shifted(&during(&frames, 150..999), -10 * SECOND)].concat(),
+        ));
+        assert_eq!(run.taps, ["east"]);
+        assert!(run.partial().contains(&true) && run.partial().contains(&false));
+    }
+}

@@ -213,7 +213,14 @@ fn compare_until_tied(
 /// that could be such, or else make the files cover much the same time.
 pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: i64) -> bool {
     let mut samples = [a, b].map(|file| {
-        Sample::take(0, std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS)
+        let mut sample =
+            Sample::take(0, std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS);
+        // What is shifted after a step back must not reach into the next file's time.
+        sample
+            .sightings
+            .iter_mut()
+            .for_each(|sighting| sighting.time_us = sighting.time_us.min(file.head.reached_us));
+        sample
     });
     let proved_us = |samples: &[Sample]| match compare(samples, tolerance_us).into_values().next() {
         Some(Comparison::Offset { ahead_us, is_proved: true, .. }) => Some(ahead_us),
