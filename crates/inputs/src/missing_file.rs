@@ -1,14 +1,39 @@
 //! Tells a missing file in a rotation from a pause in the traffic.
 
+use std::sync::Arc;
+
 use crosstap_capture::Interfaces;
 use crosstap_packet::{Parsed, Parser};
 
 use crate::flows::{Flows, ahead};
 use crate::input::{HEAD_FRAMES, Input};
+use crate::names;
 
 /// A silence is unusual if it is this many times as long as any other, and a sequence number or an acknowledgement leaps if it
 /// advances this many times as far as any other.
 const UNUSUAL: u64 = 4;
+
+/// Files are of one length if they differ by no more than this part of it. Their first frames come a little after they begin.
+const LENGTH_PARTS: u64 = 8;
+
+/// For each of a tap's files, in time order: whether most last equally long, and one more would fit before it.
+pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
+    let starts_us = Vec::from_iter(files.iter().map_while(|file| file.head.first_us));
+    let mut lengths_us = Vec::from_iter(starts_us.windows(2).map(|pair| pair[1].saturating_sub(pair[0])));
+    lengths_us.sort_unstable();
+    let usual_us = lengths_us.get(lengths_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+    let usual = lengths_us.iter().filter(|us| us.abs_diff(usual_us) < usual_us / LENGTH_PARTS).count();
+    let (is_even, least_us) =
+        (usual > 1 && 2 * usual >= lengths_us.len(), usual_us - usual_us / LENGTH_PARTS);
+    let is_hole = |at: usize| {
+        let (earlier, later, idle) = (&files[at - 1], &files[at], &files[starts_us.len()..]);
+        let last_us = earlier.contents.order_of(&Interfaces::All).last_us;
+        starts_us[at].saturating_sub(starts_us[at - 1]) >= 2 * least_us
+            && starts_us[at].saturating_sub(last_us) >= least_us
+            && !idle.iter().any(|file| names::is_between(&earlier.path, &file.path, &later.path))
+    };
+    (0..files.len()).map(|at| is_even && (1..starts_us.len()).contains(&at) && is_hole(at)).collect()
+}
 
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.
 ///

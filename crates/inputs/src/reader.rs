@@ -42,7 +42,7 @@ pub struct Reader {
     /// The index of the file that is being read, and of the next.
     current: usize,
     next: usize,
-    /// By file: the names show that one is missing or lost before it.
+    /// By file: the names or the even lengths show that one is missing or lost before it.
     skips: Vec<bool>,
     /// By file: a counter in the names shows that none is.
     follows: Vec<bool>,
@@ -108,7 +108,10 @@ impl Reader {
         gaps.iter_mut().filter(|gap| gap.start == 0).for_each(|gap| gap.start = first_us);
         let timed = || tap.files.iter().filter(|file| file.head.first_us.is_some());
         let paths: Vec<_> = tap.paths().collect();
-        let mut skips = names::skips(&paths);
+        let (mut skips, follows) = (names::skips(&paths), names::follows(&paths));
+        for (at, is_hole) in missing_file::holes(&tap.files).into_iter().enumerate() {
+            skips[at] |= is_hole && !follows[at];
+        }
         let mut lost = BTreeSet::from_iter(tap.files.iter().flat_map(|file| file.empty_neighbours.iter()));
         let patterns = BTreeSet::from_iter(paths.iter().map(|path| names::Numbered::of(path).texts));
         lost.retain(|path| patterns.contains(&names::Numbered::of(path).texts));
@@ -123,7 +126,7 @@ impl Reader {
             current: 0,
             next: 0,
             skips,
-            follows: names::follows(&paths),
+            follows,
             has_fault: false,
             restart_is_known: restarting.is_some(),
             has_ended: false,

@@ -65,3 +65,20 @@ fn a_step_back_within_a_file_does_not_split_a_rotation() {
         assert!(run.partial().contains(&true) && run.partial().contains(&false));
     }
 }
+
+#[test]
+fn a_hole_among_files_of_one_length_is_a_gap_though_traffic_is_light() {
+    for every_s in [7, 30] {
+        let mut files = by_minute(&light(every_s));
+        assert!(!run(&files).partial().contains(&true));
+        files[2].1 = pcap(&[]);
+        assert!(!run(&files).partial().contains(&true), "the link was idle");
+        files.remove(2);
+        assert!(run(&files).partial().contains(&true), "a file is missing");
+    }
+}
+
+#[test]
+fn a_link_that_is_silent_for_longer_than_its_files_last_lacks_none() {
+    assert!(!run(&by_minute(&light(120))).partial().contains(&true));
+}
