@@ -4,6 +4,8 @@
 //! acknowledged, and which taps would show their opening. Some always look like that, since not every path has a tap.
 //! The tap was missing if as many more do so beyond its time.
 
+use std::ops::Range;
+
 use crosstap_packet::{Flags, Parsed, Parser};
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -80,7 +82,7 @@ struct Count {
 }
 
 impl Sent {
-    fn add(&mut self, Parsed { brief, .. }: &Parsed) {
+    fn add(&mut self, Parsed { brief, .. }: &Parsed, counts_ack: bool) {
         let flags = brief.flags();
         if flags.any(Flags::SYN) {
             self.syn = Some(brief.seq());
@@ -91,20 +93,42 @@ impl Sent {
             let highest = self.highest_ack.get_or_insert(brief.ack.wrapping_sub(self.syn.is_some().into()));
             let step = ahead(brief.ack, *highest);
             *highest = highest.wrapping_add(step);
-            self.acknowledged_bytes += u64::from(step);
+            self.acknowledged_bytes += u64::from(step) * u64::from(counts_ack);
         }
     }
 }
 
 impl Count {
-    fn of(tap: &CapturedTap, max_connections: usize) -> Count {
+    /// `None` if a tap has a long pipe.
+    fn of_all(taps: &[CapturedTap], from_us: u64, acks_us: &Range<u64>) -> Option<Vec<Count>> {
+        let max_connections = (CONNECTIONS / taps.len()).max(MIN_CONNECTIONS);
+        let count = |tap| Count::of(tap, max_connections, from_us, acks_us);
+        (!taps.iter().any(CapturedTap::has_long_pipe)).then(|| taps.par_iter().map(count).collect())
+    }
+
+    /// The connections that all taps have kept, with each one's uses and their taps.
+    fn joined(counts: Vec<Count>) -> HashMap<u64, Vec<(usize, Use)>> {
+        let highest_hash = counts.iter().map(|count| count.highest_hash).min().unwrap_or(0);
+        let mut all = HashMap::<_, Vec<_>>::default();
+        for (tap, count) in counts.into_iter().enumerate() {
+            let kept = count.connections.into_iter().filter(|&(hash, _)| hash <= highest_hash);
+            for (hash, uses) in kept {
+                all.entry(hash).or_default().extend(uses.into_iter().map(|own| (tap, own)));
+            }
+        }
+        all
+    }
+
+    /// Takes the packets from `from_us` on, and counts the acknowledgements within `acks_us`.
+    fn of(tap: &CapturedTap, max_connections: usize, from_us: u64, acks_us: &Range<u64>) -> Count {
         let mut count =
             Count { connections: HashMap::default(), uses: 0, highest_hash: u64::MAX, span_us: None };
         let (mut parser, mut packet) = (Parser::default(), Parsed::default());
         for file in &tap.files {
             file.look_at_frames(&tap.interfaces, |frame| {
-                if parser.parse_into(frame, &mut packet).is_ok() {
-                    count.add(&packet, tap.corrected(frame.time_us), max_connections);
+                let time_us = tap.corrected(frame.time_us);
+                if time_us >= from_us && parser.parse_into(frame, &mut packet).is_ok() {
+                    count.add(&packet, time_us, acks_us.contains(&time_us), max_connections);
                 }
                 true
             });
@@ -112,7 +136,7 @@ impl Count {
         count
     }
 
-    fn add(&mut self, packet: &Parsed, time_us: u64, max_connections: usize) {
+    fn add(&mut self, packet: &Parsed, time_us: u64, counts_ack: bool, max_connections: usize) {
         self.span_us.get_or_insert((time_us, time_us)).1 = time_us;
         let Name { key_hash, sender } = Name::of(&packet.flow);
         if key_hash <= self.highest_hash {
@@ -130,7 +154,7 @@ impl Count {
                     if brief.flags().any(Flags::ACK) { brief.ack.wrapping_sub(1) } else { brief.seq() };
                 current.opening = current.opening.or(is_syn.then_some(opening));
                 current.last_us = time_us;
-                current.sides[sender as usize].add(packet);
+                current.sides[sender as usize].add(packet, counts_ack);
             }
         }
         if self.uses > max_connections {
@@ -196,23 +220,33 @@ impl Connection {
     }
 }
 
+/// Reads all files once more, and says whether no connection lacks bytes that were acknowledged after a tap's end.
+pub fn is_all_shown_after(taps: &[CapturedTap], ended: usize, margin_us: u64) -> bool {
+    let end_us = taps[ended].last_us().unwrap_or(0);
+    let until_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0).saturating_sub(margin_us);
+    let is_shown = |uses: &Vec<(usize, Use)>| {
+        [(0, 1), (1, 0)].into_iter().all(|(own, other)| {
+            let by_tap = || uses.chunk_by(|a, b| a.0 == b.0);
+            let shown = |uses: &[(usize, Use)]| uses.iter().map(|(_, of)| of.sides[own].bytes).sum::<u64>();
+            let acknowledged = |uses: &[(usize, Use)]| {
+                uses.iter().map(|(_, of)| of.sides[other].acknowledged_bytes).sum::<u64>()
+            };
+            // Taps in series must not add up.
+            let before: u64 = by_tap().filter(|uses| uses[0].0 == ended).map(shown).sum();
+            let after = by_tap().filter(|uses| uses[0].0 != ended).map(shown).max().unwrap_or(0);
+            by_tap().all(|uses| acknowledged(uses) <= before + after)
+        })
+    };
+    Count::of_all(taps, end_us.saturating_sub(2 * margin_us), &(end_us..until_us))
+        .is_some_and(|counts| Count::joined(counts).values().all(is_shown))
+}
+
 impl Census {
     /// Reads all files once more. `None` if one is a long pipe.
     pub fn take(taps: &[CapturedTap], margin_us: u64) -> Option<Census> {
-        if !taps.iter().flat_map(|tap| &tap.files).all(|file| file.is_repeatable()) {
-            return None;
-        }
-        let max_connections = (CONNECTIONS / taps.len()).max(MIN_CONNECTIONS);
-        let counts: Vec<_> = taps.par_iter().map(|tap| Count::of(tap, max_connections)).collect();
-        let highest_hash = counts.iter().map(|count| count.highest_hash).min()?;
+        let counts = Count::of_all(taps, 0, &(0..u64::MAX))?;
         let spans_us = Vec::from_iter(counts.iter().map(|count| count.span_us.unwrap_or((u64::MAX, 0))));
-        let mut all = HashMap::<_, Vec<_>>::default();
-        for (tap, count) in counts.into_iter().enumerate() {
-            let kept = count.connections.into_iter().filter(|&(hash, _)| hash <= highest_hash);
-            for (hash, uses) in kept {
-                all.entry(hash).or_default().extend(uses.into_iter().map(|own| (tap, own)));
-            }
-        }
+        let all = Count::joined(counts);
         // Sound captures cut off the connections at their own edges too. One that is alone there cuts only handshakes in two.
         let (firsts_us, lasts_us): (Vec<_>, Vec<_>) = spans_us.iter().copied().unzip();
         let edge_us = |all_us: &[u64], at_us: u64| {

@@ -404,6 +404,27 @@ fn a_large_capture_whose_connections_all_go_on_at_another_tap_has_not_stopped() 
     assert!(is_missing(&late[500..]));
 }
 
+/// Whether tap b is missing, if its answers move to tap c after 7 s, and back to its uncaptured link after `back_s`.
+fn is_missing_after_failback(every_us: i64, back_s: i64) -> bool {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, (16 * SECOND / every_us) as u32, every_us);
+    let (clients, servers) = split(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]));
+    let c = merged(&during(&servers, 7..back_s), &download(1, 0, 15, SECOND));
+    // Its first sample ends before the return.
+    let a = merged(&clients, &download(2, 0, 40_000, 100));
+    let files = [("a", pcap(&a)), ("b", pcap(&during(&servers, 0..7))), ("c", pcap(&c))];
+    Folder::of(&files).run("a b c").records.iter().any(|record| record.missing_taps.contains(&1))
+}
+
+#[test]
+fn a_large_capture_has_stopped_if_the_route_comes_back_to_its_link() {
+    assert!(is_missing_after_failback(1_000, 10) && !is_missing_after_failback(1_000, 99));
+}
+
+#[test]
+fn a_small_capture_beside_a_large_one_has_stopped_if_the_route_comes_back_to_its_link() {
+    assert!(is_missing_after_failback(2_500, 10) && !is_missing_after_failback(2_500, 99));
+}
+
 /// It cannot be known: see journal/bugs/ends-among-short-connections.md.
 #[test]
 #[should_panic(expected = "a complete capture has partial records")]
