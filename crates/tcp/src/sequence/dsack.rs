@@ -10,6 +10,7 @@ use crate::seq::SegmentExt;
 
 /// Without a known MSS, full segments are taken to be at least this large.
 const ETHERNET_PAYLOAD: u64 = 1_400;
+const ETHERNET_MSS: u32 = 1_460;
 /// A full segment is at most this much smaller than the MSS as it is kept: the rounding, and a timestamp option.
 const FULL_SEGMENT_SLACK: u32 = 99 + 12;
 
@@ -59,6 +60,8 @@ impl HalfConnection {
 /// their room from it, so dividing by it counts too few in a long block.
 fn full_segments_in(bytes: u32, mss: Mss, most: u32) -> Option<u32> {
     let least_size = u32::from(mss.bytes()).checked_sub(FULL_SEGMENT_SLACK).filter(|&size| size > 0)?;
-    let sizes = (least_size..=mss.bytes().into()).rev();
+    // Two sizes can fit, and one that Ethernet allows is likelier.
+    let most_size = u32::from(mss.bytes());
+    let sizes = (least_size..=most_size.min(ETHERNET_MSS)).rev().chain(ETHERNET_MSS + 1..=most_size);
     sizes.filter(|&size| bytes.is_multiple_of(size)).map(|size| bytes / size).find(|&count| count <= most)
 }

@@ -452,6 +452,22 @@ fn a_dsack_of_many_full_segments_is_counted_rightly_or_not_at_all() {
     }
 }
 
+#[test]
+fn a_dsack_of_full_segments_is_not_taken_for_fewer_that_ethernet_cannot_carry() {
+    for (size, reported) in [(1_400, 15), (1_440, 25), (1_428, 22)] {
+        let lens = [vec![size; reported], vec![300]].concat();
+        assert_eq!(spurious_in_one_dsack(&lens, reported), Some(reported as u32), "{size}");
+    }
+}
+
+/// See `journal/bugs/w5-*.md`. They are as many bytes as 25 segments of 1,456.
+#[test]
+#[should_panic(expected = "counted Some(25) of 26")]
+fn a_dsack_of_full_segments_that_two_sizes_fit_is_counted_rightly_or_not_at_all() {
+    let spurious = spurious_in_one_dsack(&[&[1_400; 26][..], &[300]].concat(), 26);
+    assert!(spurious.is_none_or(|count| count == 26), "counted {spurious:?} of 26");
+}
+
 /// Reports would take all that they had booked of a count that turned null out of the current minute.
 #[test]
 fn a_dsack_of_mixed_sizes_leaves_earlier_loss_counted() {
