@@ -191,7 +191,12 @@ impl AlignedSamples<'_> {
                 && shown_us(*id).is_some_and(|us| us < asleep_us.end)
                 && self.times(*id, |seen| Some(seen.last_us)).any(|us| us >= asleep_us.start)
         };
+        let shows_all_before = |(other, Sample { flows, is_whole, .. }): (usize, &Sample)| {
+            !flows.is_full()
+                && (*is_whole || flows.last_us().is_some_and(|us| self.time_us(other, us) >= first_us))
+        };
         !asleep_us.is_empty()
+            && self.samples.iter().enumerate().filter(|&(other, _)| other != tap).all(shows_all_before)
             && firsts.clone().count() >= BUSY_DIRECTIONS
             && firsts.clone().all(has_slept)
             && !self.sightings.keys().any(lacks_other_side)

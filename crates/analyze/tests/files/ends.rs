@@ -379,6 +379,16 @@ fn connections_that_wake_together_are_no_late_start_if_another_tap_shows_that_th
     }
 }
 
+#[test]
+fn connections_that_wake_together_hide_no_late_start_that_shows_beyond_a_third_taps_sample() {
+    let ((clients, servers), bulk) = (pool(8), [5, 6].map(|port| download(port, 0, 50_000, 200)).concat());
+    let (a, one_way) = (merged(&download(1, 0, 100, SECOND), &clients), download(3, 20 * SECOND, 9, SECOND));
+    let c = [bulk, split(&one_way[3..]).0, download(4, 30 * SECOND, 70, SECOND)].concat();
+    let run =
+        Folder::of(&[("a", pcap(&a)), ("b", pcap(&servers)), ("c", pcap(&merged(&c, &[])))]).run("a b c");
+    assert_none_is_whole_and_one_way(&run);
+}
+
 /// It cannot be known: see journal/bugs/captures-that-stop-apart.md.
 #[test]
 #[should_panic(expected = "a complete capture has partial records")]
