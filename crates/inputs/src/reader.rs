@@ -91,6 +91,10 @@ impl Reader {
                 );
             }
         }
+        let left_out_us = missing_file::left_out_us(&tap.files, &tap.interfaces);
+        told.extend(
+            left_out_us.into_iter().map(|span_us| within_neighbours(span_us, &tap, tap.files.len() - 1)),
+        );
         if !told.is_empty() {
             let steps = Steps::of(&tap);
             gaps.extend(

@@ -82,3 +82,11 @@ fn a_hole_among_files_of_one_length_is_a_gap_though_traffic_is_light() {
 fn a_link_that_is_silent_for_longer_than_its_files_last_lacks_none() {
     assert!(!run(&by_minute(&light(120))).partial().contains(&true));
 }
+
+#[test]
+fn a_file_that_is_left_out_for_its_overlap_is_a_gap_for_all_its_time() {
+    let (clients, servers) = split(&light(1));
+    let run = Folder::of(&[("tx", pcap(&clients)), ("rx", pcap(&servers))]).run("t=tx t=rx");
+    assert!(run.faults[0].contains("not read"), "{:?}", run.faults);
+    assert!(!run.partial().contains(&false), "a record is whole");
+}
