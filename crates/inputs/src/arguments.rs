@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use crosstap_capture::STDIN;
 
-use crate::names::default_name;
+use crate::names::{default_name, is_date};
 use crate::pipe::is_pipe;
 
 /// The files of one argument, or of one folder under it.
@@ -20,6 +20,17 @@ pub struct List<File> {
     /// The name of the folder that stands for them, if one does.
     pub folder: Option<String>,
     pub files: Vec<File>,
+}
+
+impl List<PathBuf> {
+    /// The folder, if it is meant to hold a tap's captures. One that is a day's may hold just the end of a rotation.
+    pub fn taps_folder(&self) -> Option<PathBuf> {
+        let is_named_so =
+            |path: &PathBuf| path.extension().is_some_and(|end| end.to_string_lossy().contains("cap"));
+        let folder = self.folder.as_ref()?;
+        let is_taps = self.name.is_some() || (!is_date(folder) && self.files.iter().any(is_named_so));
+        Some(self.files.first().filter(|_| is_taps)?.parent()?.into())
+    }
 }
 
 pub fn expand(arguments: &[impl AsRef<OsStr>]) -> anyhow::Result<Vec<List<PathBuf>>> {

@@ -34,6 +34,7 @@ use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, bail, ensure};
 
+use crate::arguments::List;
 pub use crate::early::{Early, EarlyEnd, EarlyReader};
 pub use crate::input::PIPE_START_BYTES;
 pub use crate::pipe::{Pipe, is_pipe};
@@ -90,7 +91,19 @@ pub fn open_until(
     // Two taps may be off in opposite directions.
     let tolerance_us = 2 * options.max_skew_us as i64;
     let captured = pool.install(|| {
-        let mut taps = grouping::group(input::survey(lists, &Arc::new(Pipes::until(stop)))?, tolerance_us)?;
+        let folders = Vec::from_iter(lists.iter().map(List::taps_folder));
+        let lists = input::survey(lists, &Arc::new(Pipes::until(stop)))?;
+        for (list, folder) in lists.iter().zip(folders).filter(|(list, _)| list.files.is_empty()) {
+            let has_more = list.name.as_ref().is_some_and(|name| {
+                spooled.contains_key(name)
+                    || lists.iter().any(|other| other.name == list.name && !other.files.is_empty())
+            });
+            // Without its tap, the others' connections would look one-way.
+            if let Some(folder) = folder.filter(|_| !has_more) {
+                bail!("{} holds no capture: its files are empty or something else", folder.display());
+            }
+        }
+        let mut taps = grouping::group(lists, tolerance_us)?;
         taps.iter_mut().try_for_each(unreadable::check).map(|()| taps)
     })?;
     ensure!(!captured.is_empty() || !spooled.is_empty(), "none of the files is a capture");

@@ -237,3 +237,17 @@ fn many_interfaces_give_what_a_file_for_each_gives_also_with_drops_and_a_cut() {
     assert!(run == folder.run(&names) && run.totals()[1] == 1);
     assert!(cut.partial()[19] && cut.faults[0].contains("cut: is truncated after"), "{:?}", cut.faults);
 }
+
+#[test]
+fn a_tap_whose_folder_holds_only_empty_files_is_refused() {
+    let east = ("east/e.pcap", pcap(&download(40_000, 0, 10, 100_000)));
+    let folder =
+        Folder::of(&[east, ("west/w.pcap", Vec::new()), ("logs/log", b"It ran on a Monday.".into())]);
+    for arguments in ["east w=west", "east west", "east w=logs"] {
+        let error = folder.try_run(arguments).err().expect(arguments).to_string();
+        assert!(error.contains("holds no capture"), "{error}");
+    }
+    for arguments in ["east logs", "east=east east=west east=logs"] {
+        assert_eq!(folder.run(arguments).taps, ["east"]);
+    }
+}
