@@ -39,6 +39,9 @@ so that the busy connections cannot time out first.
 It no longer does if another tap, which was running, shows the other side of each of the first connections from within 0.1 s on only, and nothing one-way before.
 Allowing twice `max-skew` there hid a start just after the pool's first round. So did measuring the 0.1 s from the tap's first frame, and not from each direction's.
 
+Another tester showed that "nothing one-way before" looked only at the first samples. A late start passed whose evidence lay beyond a third tap's, and 200 of 840 records were whole and `one_way`.
+Every other tap's sample must now reach the start, and hold all its directions. So beside a large capture, a pool that wakes late is a gap again. `ends::connections_that_wake_together_hide_…` was seen to fail first.
+
 **Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
 have partial records for their first `idle-timeout`. Beside a long pipe or for a separate `tap --read`, a lull of over 8 s after busy traffic, which lasts until the end, is a gap even if earlier lulls were as long.
 
@@ -51,6 +54,8 @@ On a light link, a start or stop within a second and within four of its longest 
 
 **Still open.** Where the ends are not known, a connection that times out in the 1 to 8 s before the gap begins is whole, as in 0.3.0. It had been silent for the rest of `idle-timeout` at the stop.
 Its record would have to wait until the other taps have gone on or ended, and marking it at once would hit captures that stop together.
+When it times out, a capture whose link lulls until all end, 3 s later, and one that has stopped while the others go on for a minute have given the same bytes. The first needs no mark, and the second does.
+Waiting means holding up to 9 s of all other taps' packets, which no memory budget bounds. A shorter doubt only trades this for gaps in sound captures that end in a lull, and leaves the first second.
 
 **Tests.** In `crates/analyze`: `ends::a_capture_that_…`, `ends::a_long_capture_…`, `ends::captures_that_…`, `ends::a_busy_capture_…`, `ends::a_start_later_…`, `ends::a_start_over_…`, `ends::connections_that_…`, `ends::beside_a_long_pipe_…`
 and `ends::a_late_start_shows_…`. Those of the pipe and the pool were seen to fail first. In the cluster: `captures_that_stop_a_moment_apart_…` and `the_gap_begins_once_the_stop_is_evident_…`.

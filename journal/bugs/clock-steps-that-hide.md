@@ -14,6 +14,10 @@ is sampled for this. Steps that the reading will correct are allowed for.
 At the start, one delay now counts if it is off by over a minute and by about a tap's longest silence. The sample may keep none, as with one connection of 7,000.
 So if a tap has a silence of over a second, the first 204 frames of each are compared too, with nothing thinned out.
 
+**A shorter step at the start.** Under a minute, one early answer may be to a packet from before the capture, whose retransmission it shows. That cannot be if the answering side has shown its SYN.
+So such an answer now counts on its own, if no tap shows its packet earlier, and one of the two taps has a silence that could hold the step.
+That gives a needless gap at the start if the first shared segment passed no tap, lost its ACK and was resent past one.
+
 **A tap that shares little.** Four delays are asked for because a retransmission can pass for an impossible one. A copy with the same IP ID or timestamp cannot, and no queue holds it for 5 s.
 At either end of whole captures, one such copy now makes a gap.
 
@@ -22,8 +26,8 @@ The same six records change if there is no step, and that tap's clock is merely 
 
 **Cost.** Up to two more readings. A rotation whose clock stepped back can be partial from the next file on, since the sample does not carry the shift over.
 
-**Limit.** A step goes unnoticed if the tap shares too little for four delays or one such copy. With nothing shared after it, the bytes are those of a silence. Fewer answers that are under a minute early may be to packets
-from before the capture, whose retransmissions it shows.
+**Limit.** A step goes unnoticed if the tap shares too little for four delays or one such copy. With nothing shared after it, the bytes are those of a silence. In a connection that began before the capture, fewer answers that are under a minute early
+have the bytes of retransmissions.
 
 **Tests.** In `crates/analyze`: `clocks::a_step_near_either_end_…`, `clocks::a_long_step_after_the_first_…`, `clocks::a_step_that_hides_…`, `clocks::a_step_that_is_corrected_…` and `unnoticed::a_clock_step_on_a_tap_that_shares_little_…`.
-Those of the first connection and of the tap that shares little were seen to fail first. `clocks::a_step_of_under_a_minute_…` shows the limit, and is expected to fail.
+Those of the first connection and of the tap that shares little were seen to fail first. So were `clocks::a_step_of_under_a_minute_…` and `clocks::a_short_step_…`. `clocks::a_first_answer_that_a_retransmission_…` has the sound cases.

@@ -25,6 +25,10 @@ In 300 random sets, mostly of bursts, the cuts that left over three wrong record
 **Traffic that moves.** A large capture's end was judged from its own frames alone, so a failover of all its connections to another tap was a gap. `moved.rs` now looks at the other taps around that time.
 It is none if nine in ten of the busy directions go on, with no bytes left out, at taps that had not shown them. That can read the files up to that time once more.
 
+**A route that comes back.** An independent tester of the fix found that this rule looked only at the moment of the move. When the route returned to the uncaptured link, 982 of 1,700 records were whole and lacked their answers.
+A small capture beside a large one had the same fault in 0.4.0. Now a move excuses an end only if no sampled connection lacks bytes that were acknowledged after it, which takes one more reading.
+Where some paths have no tap, or the new one drops packets, such a move is a gap again. `ends::a_large_capture_has_stopped_…` and `ends::a_small_capture_beside_…` were seen to fail first.
+
 **Cost.** One more reading, only where captures start or end apart. With the one for [clock steps](clock-steps-that-hide.md), 180 MB of which one file was cut took 1.3 to 1.6 s of CPU, not 0.9 s.
 Of 50 generated sets in which all of a tap's traffic moves to another that is in use, 11 more than before have a gap.
 
