@@ -4,6 +4,7 @@ use crosstap_agent::Source;
 use crosstap_config::{Config, Identity, TapEntry};
 use crosstap_net::AdminClient;
 use crosstap_protocol::admin::{Admin, TapSpec};
+use crosstap_protocol::ids::differ_in_steps;
 use crosstap_protocol::status::{TapState, TapStatus};
 
 /// Declares, at one instant, the taps that are unknown or that finished with other traffic.
@@ -34,7 +35,7 @@ pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow:
             }
             None => specs.push(introduce(config, tap)?),
             Some(TapStatus { state: TapState::Finished, feed, name, site, .. })
-                if *feed != Some(source.feed()) =>
+                if feed.is_none_or(|feed| feed != source.feed() && !differ_in_steps(feed, source.feed())) =>
             {
                 specs.push(TapSpec { name: name.clone(), site: site.clone() });
             }

@@ -88,6 +88,19 @@ pub fn new_feed(random: u64, is_replay: bool) -> u64 {
     }
 }
 
+/// Feeds of one input whose clock is corrected in different steps differ only from this bit on.
+const STEPS_SHIFT: u32 = 48;
+
+/// The id of a recording's feed, given a hash of its clock's steps if it has any.
+pub fn with_steps(feed: u64, steps: Option<u64>) -> u64 {
+    feed ^ steps.map_or(0, |steps| (steps | 1) << STEPS_SHIFT)
+}
+
+/// Whether two recorded feeds have the same packets at different times.
+pub fn differ_in_steps(feed: u64, other: u64) -> bool {
+    feed != other && (feed ^ other).trailing_zeros() >= STEPS_SHIFT
+}
+
 /// Whether a live feed plays traffic that has an end, and does not watch a link.
 pub fn is_replay(feed: u64) -> bool {
     feed >> REPLAY_MARK_SHIFT == REPLAY_MARK

@@ -15,7 +15,7 @@ use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
-use crosstap_protocol::ids::new_feed;
+use crosstap_protocol::ids::{new_feed, with_steps};
 use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
 use crosstap_timing::SECOND;
 pub use playback::{Faults, FrameSink, Pace};
@@ -70,7 +70,8 @@ impl Source {
         let tunnel_ends =
             crosstap_packet::tunnel_ends().map_or_else(String::new, |ends| format!(" {ends:?}"));
         let describe = |id| format!("{id} {:?}{tunnel_ends}", faults.outages_us);
-        let resumable_feed = recording.id.map(|id| recording::hash(describe(id).as_bytes()));
+        let resumable_feed =
+            recording.id.map(|id| with_steps(recording::hash(describe(id).as_bytes()), recording.steps));
         Source::new(resumable_feed, Kind::Played(recording, Playback { pace, live: false, faults }))
     }
 

@@ -26,6 +26,8 @@ pub trait FrameSource: Send {
 pub struct Recording {
     /// Equal for equal traffic. A pipe has none.
     pub(super) id: Option<u64>,
+    /// A hash of the steps of its clock that are corrected, if it has any.
+    pub(super) steps: Option<u64>,
     pub(super) frames: Frames,
 }
 
@@ -84,13 +86,18 @@ impl Recording {
             }
         }
         let id = is_recognised.then(|| hasher.finish());
-        Ok(Recording { id, frames: Frames::Captured(Box::new(tap), Box::new(early)) })
+        let steps = (is_recognised && tap.identify_steps(&mut hasher)).then(|| hasher.finish());
+        Ok(Recording { id, steps, frames: Frames::Captured(Box::new(tap), Box::new(early)) })
     }
 
     /// `identity` must be equal for two sources only if their frames are. An agent that is started again
     /// with the same identity resumes where the last one stopped.
     pub fn supplied(identity: &str, source: impl FrameSource + 'static) -> Recording {
-        Recording { id: Some(hash(identity.as_bytes())), frames: Frames::Supplied(Box::new(source)) }
+        Recording {
+            id: Some(hash(identity.as_bytes())),
+            steps: None,
+            frames: Frames::Supplied(Box::new(source)),
+        }
     }
 
     /// When the traffic begins, unless there is none.

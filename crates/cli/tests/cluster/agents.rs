@@ -109,6 +109,30 @@ fn a_further_recording_of_one_tap_alone_is_partial_and_does_not_hang() {
 }
 
 #[test]
+fn a_file_whose_clock_step_was_corrected_beside_its_peer_is_turned_away_when_it_is_read_alone() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    let [_, b] = two_files(&rig, "seed=1,duration=70s");
+    let (mut bytes, mut at) = (fs::read(&b).unwrap(), PCAP_HEADER_BYTES);
+    let word = |bytes: &[u8], at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap());
+    let stepped_s = word(&bytes, at) + 60;
+    while at < bytes.len() {
+        let second = word(&bytes, at);
+        bytes[at..at + 4].copy_from_slice(&(second + if second < stepped_s { 0 } else { 10 }).to_le_bytes());
+        at += 16 + word(&bytes, at + 8) as usize;
+    }
+    fs::write(b, bytes).unwrap();
+    succeed(&mut rig.command("replay a.pcap b.pcap"));
+    rig.cluster.wait_until_finished().unwrap();
+    for words in ["tap --name b --read b.pcap", "replay b.pcap"] {
+        let text = fail_with(&mut rig.command(words), "another correction of its clock");
+        assert!(printed_counter(&text, "counted") == 0, "{text}");
+    }
+    for words in ["replay a.pcap b.pcap", "tap --name a --read a.pcap"] {
+        assert_eq!(printed_counter(&succeed(&mut rig.command(words)), "refused"), 0);
+    }
+}
+
+#[test]
 fn an_idle_links_empty_captures_take_part_in_one_run_after_another() {
     let mut rig = Rig::start(1, &["a", "idle"], IDLE_TIMEOUT);
     for hour in 0..3 {

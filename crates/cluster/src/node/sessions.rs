@@ -11,7 +11,7 @@ use super::shards::Shards;
 use super::succession::{Departure, Successor};
 use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
-use crosstap_protocol::ids::{ShardId, is_replay};
+use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
 use crosstap_protocol::messages::{
     Credit, DarkTaps, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap,
 };
@@ -287,6 +287,7 @@ impl TapSession {
         if let Some(change) = change
             && (is_current || hello.live || !cluster.has_live_tap())
             && !would_end_an_agent(tap, hello)
+            && !would_move_packets(tap, hello)
             && cx.now >= waiting.next_proposal
             && (review.leads || has_waited)
         {
@@ -353,6 +354,10 @@ fn rejection(
         Some(tap) if surely_current && would_end_an_agent(tap, hello) => Some(
             "belongs to a live agent, and a replay would end it; use `crosstap analyze`, or retire the tap first",
         ),
+        Some(tap) if surely_current && would_move_packets(tap, hello) => Some(
+            "was fed this input beside other taps than now, and so with another correction of its clock; \
+             resume it with the same command, or use `crosstap analyze`",
+        ),
         Some(tap) if goes_on && is_current && surely_current && !tap.can_resume(cluster.layout) => Some(
             "ended earlier when this input was last fed, and cannot go on; use `crosstap analyze` for it",
         ),
@@ -365,6 +370,11 @@ fn rejection(
 fn only_empty_feeds_are_over(cluster: &ClusterState) -> bool {
     let lowest_us = cluster.lowest_position_us();
     cluster.taps.iter().all(|tap| tap.retired || tap.until_us == Some(0) || !tap.is_over(lowest_us))
+}
+
+/// A takeover goes by time, so it would skip some of these packets or count them twice.
+fn would_move_packets(tap: &Tap, hello: Hello) -> bool {
+    !hello.live && tap.feed.is_some_and(|feed| differ_in_steps(feed.id, hello.feed))
 }
 
 /// A replay finishes its tap. After that no gap would show that the tap's link goes unwatched.

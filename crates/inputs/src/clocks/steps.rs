@@ -1,5 +1,6 @@
 //! Tells a clock that stepped forward from a silence, by comparing it with other taps' once more.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use crosstap_capture::{Interfaces, PAUSE_US, STEADY_US};
@@ -87,6 +88,15 @@ impl Steps {
         }
         self.undo(time_us.saturating_add_signed(self.first_offset_us))
             .saturating_add_signed(-self.first_offset_us)
+    }
+}
+
+impl CapturedTap {
+    /// Hashes the steps that reading will correct, and says whether there are any. They are found only beside other taps.
+    pub fn identify_steps(&self, hasher: &mut impl Hasher) -> bool {
+        let steps = foresee(self);
+        steps.hash(hasher);
+        !steps.is_empty()
     }
 }
 
