@@ -30,6 +30,7 @@ mod upkeep;
 mod wire_version;
 mod workers;
 
+use std::convert::Infallible;
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -178,7 +179,7 @@ async fn join_and_serve(
     let current = move || state.borrow().0.current();
     let foreign = tokio::spawn(sink.clone().watch(current, Peers::new(tls.clone()), sink::RENEWAL_INTERVAL));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
-    let _upkeep = upkeep::spawn(sink.clone(), services.node.clone())?;
+    let upkeep = keep_up(sink.clone(), services.node.clone());
     let driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,
@@ -203,7 +204,16 @@ async fn join_and_serve(
         () = driver.run(held, events) => consensus.released().await,
         () = consensus.removed() => {}
         error = foreign => return Err(error?),
+        Err(error) = upkeep => return Err(error.into()),
     }
     tracing::info!("node {name} is retired");
     Ok(())
+}
+
+/// Starts the upkeep anew after each hang of the sink, which may keep its one thread for good.
+async fn keep_up(sink: NodeSink, node: Handle) -> std::io::Result<Infallible> {
+    loop {
+        let _upkeep = upkeep::spawn(sink.clone(), node.clone())?;
+        sink.end_of_hang().await;
+    }
 }

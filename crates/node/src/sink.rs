@@ -1,6 +1,7 @@
 //! A node's use of the sink: publishing, and checking that the sink can be reached and is the same for all
 //! nodes.
 
+mod hangs;
 mod review;
 #[cfg(test)]
 mod review_tests;
@@ -23,6 +24,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
+use self::hangs::Hangs;
 use self::review::Reviews;
 use crate::agreement::{Answer, Question, Verdict, judge};
 use crate::mark_reads::MarkReads;
@@ -69,6 +71,7 @@ struct Shared {
     health: Mutex<Health>,
     doubted: Notify,
     reviews: watch::Sender<Reviews>,
+    hangs: watch::Sender<Hangs>,
 }
 
 #[derive(Default)]
@@ -103,8 +106,18 @@ impl NodeSink {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let sink = Sink::open_marked(address, Some(marker.name.clone()))?;
         let (node, mark) = (node.to_owned(), AtomicU64::new(rand::random()));
-        let (mark_reads, health, doubted, reviews) = Default::default();
-        Ok(NodeSink(Arc::new(Shared { sink, marker, node, mark, mark_reads, health, doubted, reviews })))
+        let (mark_reads, health, doubted, reviews, hangs) = Default::default();
+        Ok(NodeSink(Arc::new(Shared {
+            sink,
+            marker,
+            node,
+            mark,
+            mark_reads,
+            health,
+            doubted,
+            reviews,
+            hangs,
+        })))
     }
 
     /// Its requests fail while the sink is away.
@@ -137,15 +150,18 @@ impl NodeSink {
             return None;
         }
         let (began, len) = (Instant::now(), bytes.len());
-        let outcome = if may_be_there {
-            self.files().try_put_again(path, bytes, allowance).await
-        } else {
-            self.files().try_put(path, bytes, allowance).await.map(|()| Duration::ZERO)
+        let write = async {
+            Ok(if may_be_there {
+                self.files().try_put_again(path, bytes, allowance).await?
+            } else {
+                self.files().try_put(path, bytes, allowance).await.map(|()| Duration::ZERO)?
+            })
         };
+        let outcome = self.bounded_write(allowance, write).await;
         tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
         self.0.health.lock().unwrap().failed_to_publish = outcome.is_err().then(Instant::now);
         let held = outcome.as_ref().ok().copied();
-        self.note(outcome.map(drop).map_err(anyhow::Error::from));
+        self.note(outcome.map(drop));
         // A write that hung may have ended in a sink that the others have left meanwhile.
         let (held, ended) = (held?, Instant::now());
         self.is_cleared().await.then(|| held + ended.elapsed())
@@ -350,29 +366,26 @@ impl NodeSink {
     }
 
     async fn probe_directory(&self) {
-        let mut probe = std::pin::pin!(self.files().entries(layout::NODES));
-        match timeout(HUNG_AFTER, &mut probe).await {
-            Ok(Ok(_)) => {}
-            Ok(Err(error)) => _ = self.note(Err(error.into())),
-            Err(_) => {
-                self.note(Err(anyhow!("the sink {} does not answer", self.files().address())));
-                // A hung mount keeps the probe's thread, so another probe would only take one more.
-                _ = probe.await;
-            }
+        let probe = async { Ok(self.files().entries(layout::NODES).await?) };
+        if let Err(error) = self.bounded(Duration::ZERO, probe).await {
+            self.note(Err(error));
         }
     }
 
     async fn look_for_marker(&self) -> anyhow::Result<()> {
         let Shared { sink, marker, node, .. } = &*self.0;
-        if sink.is_directory() && !marker.was_seen() { marker.look(node).await } else { Ok(()) }
+        if sink.is_directory() && !marker.was_seen() {
+            self.bounded(Duration::ZERO, marker.look(node)).await
+        } else {
+            Ok(())
+        }
     }
 
     async fn write_mark(&self) -> anyhow::Result<()> {
         self.look_for_marker().await?;
-        Ok(self
-            .files()
-            .try_put(&mark_path(&self.0.node), mark_text(self.0.mark.load(Relaxed)).into(), Duration::ZERO)
-            .await?)
+        let (path, text) = (mark_path(&self.0.node), mark_text(self.0.mark.load(Relaxed)));
+        let write = async { Ok(self.files().try_put(&path, text.into(), Duration::ZERO).await?) };
+        self.bounded_write(Duration::ZERO, write).await
     }
 
     /// Logs a change between failure and success, and returns whether this was a success.

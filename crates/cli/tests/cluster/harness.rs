@@ -113,6 +113,14 @@ impl Rig {
         command
     }
 
+    /// Compiles a C file beside this one, for `LD_PRELOAD`.
+    pub fn library(&self, name: &str) -> PathBuf {
+        let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
+        let library = self.dir.path().join(format!("{name}.so"));
+        succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library));
+        library
+    }
+
     pub fn sink(&self) -> PathBuf {
         self.cluster.config.sink.clone().into()
     }

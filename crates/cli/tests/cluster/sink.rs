@@ -9,7 +9,7 @@ use crosstap_protocol::status::Status;
 use crosstap_testkit::{S3Fault, S3Mock};
 use rustix::process::Signal;
 
-use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, read, sightings, succeed};
+use crate::harness::{Job, LIMIT, Rig, block_on, crosstap, fail_with, open, read, sightings, succeed};
 use crate::monitoring::await_reply;
 
 #[test]
@@ -197,4 +197,27 @@ fn a_clusters_console_starts_before_its_sink_is_there() {
     }
     console.terminate();
     console.succeeds();
+}
+
+#[test]
+fn a_node_warns_of_writes_that_never_return_and_publishes_once_new_ones_succeed() {
+    let mut rig = Rig::start(1, &[] as &[&str], Duration::from_secs(18));
+    rig.cluster.nodes[0].kill().unwrap();
+    let (sink, mut node) =
+        (rig.sink().canonicalize().unwrap(), rig.command("node --name n1 --workers 1 --memory 512MiB"));
+    let node = Job::start(node.env("LD_PRELOAD", rig.library("dead_mount")).env("DEAD_MOUNT", &sink));
+    await_reply(&rig, 0, "/metrics", "\ncrosstap_node_sink_up 1");
+    fs::write(sink.join("dead"), "").unwrap();
+    succeed(&mut rig.command("replay --generate demo,taps=2,pps=1k,duration=2s"));
+    await_reply(&rig, 0, "/metrics", "\ncrosstap_node_sink_up 0");
+
+    fs::remove_file(sink.join("dead")).unwrap();
+    let totals = rig.cluster.wait_until_finished().unwrap().totals;
+    assert!(totals.packets > 0 && sightings(&read(&sink, &mut Labels::default())) == totals.packets);
+    assert!(node.has_printed("does not answer"));
+    let (began, files) = (Instant::now(), open(&sink));
+    while !block_on(files.list("summaries")).unwrap().iter().any(|path| path.contains(".health")) {
+        assert!(began.elapsed() < LIMIT, "the taps' health is no longer recorded");
+        std::thread::sleep(Duration::from_millis(200));
+    }
 }

@@ -77,7 +77,7 @@ impl NodeSink {
         self.0.reviews.send_modify(|reviews| reviews.done = asked);
     }
 
-    /// Apart from the probe, which a hung mount can keep for good.
+    /// Makes the reviews that follow a boot or a long outage.
     pub(super) async fn keep_reviewing(
         &self,
         cluster: &impl Fn() -> Arc<ClusterState>,

@@ -10,13 +10,44 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Weak;
 use std::time::SystemTime;
 
+use bytes::Bytes;
 use crosstap_export::ExportFile;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
 use super::{Entries, is_hidden};
+
+/// A write that hangs keeps no more than this of a file that was only lent to it.
+const CHUNK_BYTES: usize = 256 << 10;
+
+pub trait Content {
+    fn write_to(self, file: &mut File) -> io::Result<()>;
+}
+
+impl Content for &[u8] {
+    fn write_to(self, file: &mut File) -> io::Result<()> {
+        file.write_all(self)
+    }
+}
+
+/// The write fails if their owner gives it up first.
+impl Content for Weak<Bytes> {
+    fn write_to(self, file: &mut File) -> io::Result<()> {
+        let mut at = 0;
+        loop {
+            let copy = |bytes: std::sync::Arc<Bytes>| bytes[at..bytes.len().min(at + CHUNK_BYTES)].to_vec();
+            let chunk = self.upgrade().map(copy).ok_or_else(|| io::Error::other("the write was given up"))?;
+            file.write_all(&chunk)?;
+            if chunk.len() < CHUNK_BYTES {
+                return Ok(());
+            }
+            at += CHUNK_BYTES;
+        }
+    }
+}
 
 #[derive(Debug)]
 pub struct Directory {
@@ -42,7 +73,7 @@ impl Directory {
         Ok(root.into())
     }
 
-    pub fn put(&self, path: &str, bytes: &[u8]) -> io::Result<()> {
+    pub fn put(&self, path: &str, bytes: impl Content) -> io::Result<()> {
         let root = self.open()?;
         write_file(&root, path, bytes)?;
         self.check_unchanged(&root)
@@ -173,14 +204,14 @@ fn entries(root: &File, folder: &str) -> io::Result<Entries> {
     Ok(entries)
 }
 
-fn write_file(root: &File, path: &str, bytes: &[u8]) -> io::Result<()> {
+fn write_file(root: &File, path: &str, bytes: impl Content) -> io::Result<()> {
     let mut parts = path.split('/');
     let name = parts.next_back().expect("a split has a last part");
     let folder = parts.try_fold(root.try_clone()?.into(), make_folder)?;
     // Two machines may write the same file at once.
     let staged = format!(".{:016x}.tmp", RandomState::new().hash_one(path));
     let mut file = create_file(&folder, &staged)?;
-    let written = file.write_all(bytes).and_then(|()| file.sync_all());
+    let written = bytes.write_to(&mut file).and_then(|()| file.sync_all());
     drop(file);
     written
         .and_then(|()| Ok(rustix::fs::renameat(&folder, &staged, &folder, name)?))
@@ -268,7 +299,7 @@ mod tests {
         let root = sink.open().unwrap();
         std::fs::rename(&sink.root, dir.path().join("moved")).unwrap();
         std::fs::create_dir(&sink.root).unwrap();
-        write_file(&root, "a/b", b"records").unwrap();
+        write_file(&root, "a/b", &b"records"[..]).unwrap();
         assert!(sink.check_unchanged(&root).unwrap_err().to_string().contains("replaced"));
         assert_eq!(std::fs::read_dir(&sink.root).unwrap().count(), 0);
     }

@@ -161,11 +161,16 @@ impl Sink {
         matches!(self.store, Store::Directory(_))
     }
 
+    /// How many threads are in requests to a directory, also for callers that have given up. Clones of this count too.
+    pub fn busy_threads(&self) -> usize {
+        if let Store::Directory(dir) = &self.store { Arc::strong_count(dir) - 1 } else { 0 }
+    }
+
     /// Stores the whole file durably or not at all, in place of any that has this path. Outlasts a short
     /// outage of S3.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<(), SinkError> {
         let outcome = match &self.store {
-            Store::Directory(dir) => on_disk(dir, path, move |dir, path| dir.put(path, &bytes)).await,
+            Store::Directory(dir) => on_disk(dir, path, move |dir, path| dir.put(path, &bytes[..])).await,
             Store::S3(bucket) => bucket.put(path, bytes).await,
         };
         self.describe("write", path, outcome)
@@ -202,10 +207,15 @@ impl Sink {
     }
 
     /// Like [`Sink::put`], for a caller that tries again by itself. An upload to S3 may take `allowance` or
-    /// `AWS_TIMEOUT`, whichever is longer. A write to a directory cannot be cut short.
+    /// `AWS_TIMEOUT`, whichever is longer. A write to a directory has no limit. If the caller drops it, the bytes are
+    /// freed, though its thread may hang on.
     pub async fn try_put(&self, path: &str, bytes: Bytes, allowance: Duration) -> Result<(), SinkError> {
         match &self.store {
-            Store::Directory(_) => self.put(path, bytes).await,
+            Store::Directory(dir) => {
+                let owned = Arc::new(bytes);
+                let lent = Arc::downgrade(&owned);
+                self.describe("write", path, on_disk(dir, path, move |dir, path| dir.put(path, lent)).await)
+            }
             Store::S3(bucket) => self.describe("write", path, bucket.try_put(path, bytes, allowance).await),
         }
     }

@@ -137,3 +137,24 @@ async fn a_listing_leaves_out_hidden_files_but_fails_on_one_that_cannot_be_exami
         assert!(error.to_string().contains("a/linked"), "{error}");
     }
 }
+
+#[test]
+fn a_write_to_a_directory_that_is_given_up_frees_its_bytes_and_leaves_no_file() {
+    let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+    let (release, released) = std::sync::mpsc::channel::<()>();
+    runtime.spawn_blocking(move || released.recv());
+    runtime.block_on(async {
+        let bytes = Bytes::from_iter((0..1 << 20).map(|at: u32| (at % 251) as u8));
+        assert!(futures::FutureExt::now_or_never(sink.try_put("a", bytes.clone(), Duration::ZERO)).is_none());
+        assert!(bytes.is_unique(), "the write keeps the file");
+        assert_eq!(sink.busy_threads(), 1);
+        drop(release);
+        for len in [0, 1, bytes.len() - 1, bytes.len()] {
+            sink.try_put("b", bytes.slice(..len), Duration::ZERO).await.unwrap();
+            assert!(sink.get("b").await.unwrap() == bytes[..len]);
+        }
+        assert_eq!(dir.path().read_dir().unwrap().count(), 1);
+    });
+}

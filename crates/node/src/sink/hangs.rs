@@ -1,0 +1,96 @@
+//! Gives up requests to a sink's directory that hang. On a dead mount they may never return, even once it is replaced.
+//!
+//! Each one keeps its thread. So the limit grows with the length of the hang, and a day of it costs about 55.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{anyhow, ensure};
+use tokio::time::timeout;
+
+use super::{HUNG_AFTER, NodeSink};
+
+/// Half of the runtime's pool. Raft needs some too.
+const MAX_THREADS: usize = 256;
+/// In a long hang, a request gets this share of the time that it has lasted.
+const SHARE_OF_HANG: u32 = 8;
+/// The limit doubles up to this, since the sink may only be slow.
+const LONGEST_SLOW: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(super) struct Hangs {
+    /// When a request was first given up, if no write has returned since.
+    since: Option<Instant>,
+    last_write: Duration,
+    /// How many have ended. A request from before may still hang.
+    pub ended: u64,
+}
+
+impl Hangs {
+    fn limit(&self, now: Instant) -> Duration {
+        let hung_for = self.since.map_or(Duration::ZERO, |since| now - since);
+        (2 * self.last_write).max(HUNG_AFTER + hung_for).min(LONGEST_SLOW).max(hung_for / SHARE_OF_HANG)
+    }
+
+    fn note_write(&mut self, took: Duration) {
+        self.last_write = took;
+        self.ended += u64::from(self.since.take().is_some());
+    }
+}
+
+impl NodeSink {
+    /// Fails if the request hangs for longer than its `allowance` and the present limit. S3 has limits of its own.
+    pub(super) async fn bounded<T>(
+        &self,
+        allowance: Duration,
+        request: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let (sink, hangs) = (self.files(), &self.0.hangs);
+        if !sink.is_directory() {
+            return request.await;
+        }
+        let address = sink.address();
+        ensure!(
+            sink.busy_threads() < MAX_THREADS,
+            "{MAX_THREADS} requests to the sink {address} hang; if it is repaired and they do not end, restart this node"
+        );
+        let limit = allowance.max(hangs.borrow().limit(Instant::now()));
+        timeout(limit, request).await.unwrap_or_else(|_| {
+            hangs.send_modify(|hangs| _ = hangs.since.get_or_insert_with(Instant::now));
+            Err(anyhow!("the sink {address} does not answer"))
+        })
+    }
+
+    pub(super) async fn bounded_write<T>(
+        &self,
+        allowance: Duration,
+        write: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
+        let began = Instant::now();
+        let outcome = self.bounded(allowance, write).await?;
+        self.0.hangs.send_modify(|hangs| hangs.note_write(began.elapsed()));
+        Ok(outcome)
+    }
+
+    /// Returns when the sink next takes a write after a hang.
+    pub async fn end_of_hang(&self) {
+        let mut hangs = self.0.hangs.subscribe();
+        let before = hangs.borrow().ended;
+        _ = hangs.wait_for(|hangs| hangs.ended > before).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_day_of_hanging_takes_few_threads_and_a_sink_that_is_only_slow_gets_the_time_that_it_needs() {
+        let began = Instant::now();
+        let mut hangs = Hangs { since: Some(began), ..Hangs::default() };
+        let tries = std::iter::successors(Some(began), |&now| Some(now + hangs.limit(now)));
+        assert!(tries.take_while(|&now| now - began < Duration::from_secs(86_400)).count() < 60);
+        assert_eq!(hangs.limit(began + HUNG_AFTER), 2 * HUNG_AFTER);
+        hangs.note_write(Duration::from_secs(15));
+        assert_eq!(hangs.limit(began + Duration::from_secs(86_400)), Duration::from_secs(30));
+    }
+}
