@@ -28,6 +28,7 @@ use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
 pub use crate::rpc::RaftMessages;
+pub use crate::store::is_damage;
 use crate::store::{Store, TenureFile};
 
 /// The replicated state. It and its commands are stored and sent in the postcard format.

@@ -94,10 +94,12 @@ pub async fn claim(dir: &Path, marker: &str, fits: impl FnOnce() -> Option<bool>
     Ok(write_note(&dir.join(OWNER_FILE), marker)?)
 }
 
-/// Empty if there is none.
+/// Empty if there is none, or the disk has lost it.
 fn read_note(path: &Path) -> io::Result<Vec<u8>> {
     match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) if error.kind() == ErrorKind::NotFound || crosstap_consensus::is_damage(&error) => {
+            Ok(Vec::new())
+        }
         note => note,
     }
 }
@@ -228,5 +230,16 @@ mod tests {
         claim(dir, &own, || Some(true)).await.unwrap();
         assert_eq!(fs::read_to_string(dir.join(OWNER_FILE)).unwrap(), own);
         assert!(claim(dir, &other, || None).await.is_err());
+    }
+
+    #[tokio::test]
+    async fn an_owners_name_that_the_disk_cannot_read_is_written_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let dir = dir.path();
+        lock(dir).unwrap();
+        // Reading this from its start gives EIO, as a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", dir.join(OWNER_FILE)).unwrap();
+        claim(dir, OWN, || None).await.unwrap();
+        assert_eq!(fs::read_to_string(dir.join(OWNER_FILE)).unwrap(), OWN);
     }
 }

@@ -14,7 +14,6 @@ use bytes::Bytes;
 use crosstap_cluster::node::{Input, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ObjectKey, ShardId};
-use rustix::io::Errno;
 
 use crate::direct_io;
 use crate::pack::{Entry, HEADER_BYTES, Header, Pack};
@@ -222,7 +221,7 @@ fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
     use ErrorKind::{InvalidData, NotFound, UnexpectedEof};
     match read {
         Err(error) if matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) => Ok(None),
-        Err(error) if matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::BADMSG)) => Ok(None),
+        Err(error) if crosstap_consensus::is_damage(&error) => Ok(None),
         read => read.map(Some),
     }
 }

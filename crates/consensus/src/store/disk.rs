@@ -1,12 +1,13 @@
 //! The thread that writes the log file, so that a slow disk holds up nothing but its own confirmations.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, Read, Write};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use openraft::storage::IOFlushed;
+use rustix::io::Errno;
 use tokio::sync::{oneshot, watch};
 
 use super::format::{self, Loaded};
@@ -50,11 +51,16 @@ impl Disk {
             TryLockError::Error(error) => naming(dir)(error),
         })?;
         let path = dir.join(LOG_FILE);
-        let loaded = match fs::read(&path) {
+        let mut bytes = Vec::new();
+        let loaded = match File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 Loaded { image: Image::default(), damaged: false }
             }
-            bytes => bytes.and_then(|bytes| format::load(&bytes)).map_err(naming(&path))?,
+            Err(error) if !is_damage(&error) => return Err(naming(&path)(error)),
+            read => {
+                let Loaded { image, damaged } = format::load(&bytes).map_err(naming(&path))?;
+                Loaded { image, damaged: damaged || read.is_err() }
+            }
         };
         if loaded.damaged {
             tracing::warn!(path = %path.display(), "the Raft log is damaged; keeping what precedes the fault");
@@ -112,8 +118,11 @@ impl Disk {
         let mut log = File::create(self.dir.join(NEW_FILE))?;
         log.write_all(&format::whole_file(&self.image)?)?;
         log.sync_all()?;
-        if std::mem::take(&mut self.damaged) {
-            fs::copy(self.dir.join(LOG_FILE), self.dir.join(DAMAGED_FILE))?;
+        if std::mem::take(&mut self.damaged)
+            && let Err(error) = fs::copy(self.dir.join(LOG_FILE), self.dir.join(DAMAGED_FILE))
+            && !is_damage(&error)
+        {
+            return Err(error);
         }
         fs::rename(self.dir.join(NEW_FILE), self.dir.join(LOG_FILE))?;
         self.handle.sync_all()?;
@@ -125,6 +134,11 @@ impl Disk {
         }
         Ok(())
     }
+}
+
+/// Whether this is how a disk, or a file system with checksums, reports that stored bytes are gone.
+pub fn is_damage(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
 fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {

@@ -27,6 +27,8 @@ pub use self::image::{Image, Record};
 pub use self::tenures::TenureFile;
 use crate::types::{Entry, LogId, Types, Vote};
 
+pub use disk::is_damage;
+
 /// One replication request takes entries until their commands pass this size.
 const REQUEST_BYTES: usize = 1 << 20;
 /// A slower disk than this holds up no election for longer.

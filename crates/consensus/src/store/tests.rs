@@ -176,3 +176,15 @@ async fn a_log_whose_write_hangs_fails_and_lets_its_node_end() {
     assert_eq!(queue.try_iter().count(), 1);
     store.close().await;
 }
+
+#[tokio::test]
+async fn a_log_that_the_disk_cannot_read_is_damaged_and_is_replaced() {
+    let dir = TempDir::new().unwrap();
+    // Reading this from its start gives EIO, as a bad sector does.
+    std::os::unix::fs::symlink("/proc/self/mem", dir.path().join("raft.log")).unwrap();
+    let store = Store::open(dir.path()).unwrap();
+    assert!(store.damaged);
+    store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+    store.close().await;
+    assert!(!Store::open(dir.path()).unwrap().damaged);
+}
