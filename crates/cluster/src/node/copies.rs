@@ -18,6 +18,9 @@ const SURVEY_US: u64 = SECOND;
 /// A holder that is down for less than this is expected back with its disk.
 const ABSENCE_US: u64 = 10 * SECOND;
 
+/// If no lacking copy is made for this long, one more node tries each. The first may have a full disk.
+const STALL_US: u64 = 10 * SECOND;
+
 const REPAIRS_AT_ONCE: usize = 1024;
 
 #[derive(Default)]
@@ -25,6 +28,10 @@ pub(super) struct Copies {
     packs: BTreeMap<PackId, Vec<ObjectKey>>,
     down_since: BTreeMap<NodeId, SteadyTime>,
     next_survey: SteadyTime,
+    /// The objects that lack a copy, each with the number of stalls that it has been through.
+    short: BTreeMap<ObjectId, usize>,
+    /// When a lacking copy was last made, or none was lacking, or a stall was counted.
+    stall_from: SteadyTime,
     fetching: BTreeSet<ObjectId>,
     fetched: Vec<Object>,
     storing: Option<RequestId>,
@@ -117,9 +124,17 @@ impl Copies {
         let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
         let rule = CopyRule::of(&cluster);
         let (mut copied, mut started) = (Vec::new(), 0);
+        let was_short = std::mem::take(&mut self.short);
+        let mut is_moving = was_short.is_empty();
         for object in cluster.objects() {
+            let (repairers, stalls) = (self.repairers(cx, object, rule), was_short.get(&object.id).copied());
+            if repairers.is_empty() {
+                is_moving |= stalls.is_some();
+            } else {
+                self.short.insert(object.id, stalls.unwrap_or(0));
+            }
             let listed = object.holders.contains(&cx.me);
-            if !listed && self.repairer(cx, object, rule) != Some(cx.me) {
+            if !listed && !repairers.iter().take(1 + stalls.unwrap_or(0)).any(|&node| node == cx.me) {
                 continue;
             }
             if on_disk.contains(&object.key()) {
@@ -129,21 +144,27 @@ impl Copies {
                 fetcher.want(cx, object.id);
             }
         }
+        if is_moving {
+            self.stall_from = cx.now;
+        } else if cx.now >= self.stall_from + STALL_US {
+            self.stall_from = cx.now;
+            self.short.values_mut().for_each(|stalls| *stalls += 1);
+        }
         if !copied.is_empty() {
             cx.emit(Output::Propose(Command::Copied { holder: cx.me, object_ids: copied }));
         }
     }
 
-    /// The node that should make another copy, if one is lacking. All nodes come to the same choice,
+    /// The nodes that could make a copy that is lacking, the best first. All nodes come to the same order,
     /// since it depends on the object alone, and not on where the shard is placed by now.
-    fn repairer(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Option<NodeId> {
+    fn repairers(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Vec<NodeId> {
         let counts = |node: NodeId| {
             cx.cluster.member(node).membership == Membership::Active
                 && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE_US)
         };
         let holders = holders_where(object, counts);
         if rule.is_met(&holders) {
-            return None;
+            return Vec::new();
         }
         let index = match object.id.content {
             Content::Delta(shard) => u32::from(shard.0),
@@ -156,10 +177,11 @@ impl Copies {
                 && !object.holders.contains(&node)
                 && rule.gains_from(&holders, node)
         });
-        let best = candidates.min_by_key(|&(node, _)| {
+        let mut nodes: Vec<_> = candidates.map(|(node, _)| node).collect();
+        nodes.sort_by_key(|&node| {
             (rule.crowds(&holders, node), (u64::from(node.0) + turn) % cx.cluster.members.len() as u64)
         });
-        best.map(|(node, _)| node)
+        nodes
     }
 }
 
@@ -185,7 +207,8 @@ mod tests {
         };
         let holders = holders.iter().copied().map(NodeId).collect();
         copies
-            .repairer(&cx, &Object::new(id, Default::default()).to_ref(holders), CopyRule::of(&cx.cluster))
+            .repairers(&cx, &Object::new(id, Default::default()).to_ref(holders), CopyRule::of(&cx.cluster))
+            .first()
             .map(|node| node.0)
     }
 
@@ -272,5 +295,46 @@ mod tests {
         }
         copies.collect_garbage(&mut cx);
         assert!(matches!(cx.outputs.make_contiguous(), [Output::Delete { pack: 2 }]));
+    }
+
+    /// The second in which each of nodes 1 to 4 first fetches one of 40 deltas of node 0 that have lost their other
+    /// copy. Some other node copies one more in each of the first `busy_seconds`.
+    fn first_fetches(busy_seconds: usize) -> Vec<usize> {
+        let first_fetch = |me| {
+            let (mut cx, object) = holder_of_a_delta();
+            let mut state = cluster("abbbb");
+            let delta = |index: u64| {
+                let commit = CommitId { sequence: 5 * index + 1, ..object.id.commit };
+                let object = Object::new(ObjectId { commit, ..object.id }, object.bytes.clone());
+                crate::state::Delta {
+                    object: object.to_ref([NodeId(0)].into_iter().collect()),
+                    position_us: SECOND,
+                    open_connections: 0,
+                }
+            };
+            std::sync::Arc::make_mut(&mut state.shards[0]).chain = (0..40).map(delta).collect();
+            let (mut copies, fetcher) = (Copies::default(), &mut Fetcher::default());
+            (0..100).find(|&second| {
+                if second < busy_seconds {
+                    std::sync::Arc::make_mut(&mut state.shards[0]).chain[second]
+                        .object
+                        .holders
+                        .push(NodeId(4));
+                }
+                (cx.me, cx.cluster) = (NodeId(me), state.clone().into());
+                cx.now = SteadyTime::from_micros(second as u64 * SECOND);
+                copies.repair(&mut cx, fetcher, 1000);
+                !cx.outputs.is_empty()
+            })
+        };
+        let mut seconds: Vec<_> = (1..5).filter_map(first_fetch).collect();
+        seconds.sort_unstable();
+        seconds
+    }
+
+    #[test]
+    fn another_node_makes_the_copies_that_the_chosen_one_does_not() {
+        assert_eq!(first_fetches(0), [0, 11, 21, 31]);
+        assert_eq!(first_fetches(26), [0, 36, 46, 56], "no node steps in while copies are being made");
     }
 }
