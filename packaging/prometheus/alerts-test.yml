@@ -160,6 +160,24 @@ tests:
           - exp_labels: {job: crosstap, tap: t, severity: warning}
             exp_annotations: {summary: "Tap t has dropped packets, or had them refused."}
 
+  - name: one live tap has gap after gap, and another a single one
+    interval: 15s
+    input_series:
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="t", state="live"}'
+        values: 1x20
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="u", state="live"}'
+        values: 1x20
+      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="t"}'
+        values: 0x3 5+5x16
+      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="u"}'
+        values: 0x3 5x16
+    alert_rule_test:
+      - alertname: CrosstapTapHasGaps
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, tap: t, severity: critical}
+            exp_annotations: {summary: "Tap t feeds, but has one gap after another. See whether its agent keeps restarting, or skips frames."}
+
   - name: the sink fails, and then commits stop
     interval: 15s
     input_series:

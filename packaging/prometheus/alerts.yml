@@ -143,6 +143,15 @@ groups:
         annotations:
           summary: Tap {{ $labels.tap }} is more than 5 s behind the others, and delays every record.
 
+      - alert: CrosstapTapHasGaps
+        expr: >
+          increase(max by (job, tap) (crosstap_tap_gap_seconds_total)[1m:15s]) > 0
+          and max by (job, tap) (crosstap_tap_state{state="live"}) == 1
+        for: 90s
+        labels: {severity: critical}
+        annotations:
+          summary: Tap {{ $labels.tap }} feeds, but has one gap after another. See whether its agent keeps restarting, or skips frames.
+
       - alert: CrosstapTapLosingPackets
         expr: >
           increase(max by (job, tap) (crosstap_tap_capture_drops_total)[10m:15s]) > 0

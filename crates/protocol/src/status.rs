@@ -68,13 +68,20 @@ impl Status {
 
     /// What shows that data is being lost or delayed now, although the cluster may be ready.
     pub fn harms(&self) -> Vec<String> {
-        let Outcomes { taps_losing_packets, is_evicting, commits_trail_us, outbox_wait_us } = self.outcomes;
+        let Outcomes {
+            taps_losing_packets,
+            taps_with_new_gaps,
+            is_evicting,
+            commits_trail_us,
+            outbox_wait_us,
+        } = self.outcomes;
         let counts = nonzero([
             (self.stopped_shards.len() as u64, "shards stopped by a panic"),
             (self.time_ahead_us.unwrap_or(0) / SECOND, "seconds by which the cluster's time is ahead"),
             (self.overdue_records, "records overdue in the outbox"),
             (self.count_taps(|tap| tap.state == TapState::Missing), "taps missing"),
             (taps_losing_packets as u64, "taps whose packets are refused or dropped"),
+            (taps_with_new_gaps as u64, "live taps with new gaps"),
             (commits_trail_us.unwrap_or(0) / SECOND, "seconds by which commits trail"),
             (outbox_wait_us.unwrap_or(0) / SECOND, "seconds for which a file has waited for the sink"),
             (self.unreadable_files.len() as u64, "unpublished files that cannot be read"),
@@ -125,6 +132,7 @@ fn nonzero<const N: usize>(counts: [(u64, &str); N]) -> Vec<String> {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Outcomes {
     pub taps_losing_packets: usize,
+    pub taps_with_new_gaps: usize,
     pub is_evicting: bool,
     /// How far commits are behind, if that is too far.
     pub commits_trail_us: Option<u64>,

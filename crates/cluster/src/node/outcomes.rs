@@ -24,6 +24,17 @@ impl Node {
             }
         }
         let committed_us = cluster.lowest_position_us();
+        for (id, tap) in cluster.taps.iter().enumerate() {
+            let reached_us = self.lags.present_us(now).max(self.lags.of(id).watermark_us());
+            let gaps_us = cluster.gaps_us.get(&(id as TapId)).copied().unwrap_or(0);
+            self.outcomes.handle_gaps(
+                id as TapId,
+                reached_us.filter(|_| tap.is_live()),
+                gaps_us,
+                committed_us,
+                now,
+            );
+        }
         let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed_us));
         let sent_us = taps().filter_map(|(id, tap)| tap.until_us.or(self.lags.of(id).watermark_us()));
         let is_live = taps().any(|(_, tap)| tap.is_live());
@@ -58,6 +69,8 @@ struct Sight<'a> {
 #[derive(Default)]
 pub(super) struct OutcomeWatch {
     losses: BTreeMap<TapId, Rises>,
+    /// For each live tap, also the capture time at which it was first seen live. Time before its start is no loss.
+    gaps: BTreeMap<TapId, (u64, Rises)>,
     evictions: Rises,
     committed_us: u64,
     /// When commits last moved, or had nothing to do.
@@ -94,6 +107,27 @@ impl OutcomeWatch {
         self.losses.entry(tap).or_default().handle(lost.into_iter().fold(0, u64::saturating_add), now);
     }
 
+    /// `live_at_us` is the present if the tap is live, and `gaps_us` the sum of its committed gaps.
+    fn handle_gaps(
+        &mut self,
+        tap: TapId,
+        live_at_us: Option<u64>,
+        gaps_us: u64,
+        committed_us: u64,
+        now: SteadyTime,
+    ) {
+        let Some(present_us) = live_at_us else {
+            self.gaps.remove(&tap);
+            return;
+        };
+        let (from_us, rises) = self.gaps.entry(tap).or_insert((present_us, Rises::default()));
+        // The cluster's time can be set back.
+        *from_us = present_us.min(*from_us);
+        if committed_us > *from_us {
+            rises.handle(gaps_us, now);
+        }
+    }
+
     fn review(&mut self, sight: Sight, now: SteadyTime) {
         self.evictions.handle(sight.evictions, now);
         let has_moved = std::mem::replace(&mut self.committed_us, sight.committed_us) != sight.committed_us;
@@ -113,6 +147,7 @@ impl OutcomeWatch {
     pub fn outcomes(&self, now: SteadyTime) -> Outcomes {
         Outcomes {
             taps_losing_packets: self.losses.values().filter(|losses| losses.is_rising(now)).count(),
+            taps_with_new_gaps: self.gaps.values().filter(|(_, gaps)| gaps.is_rising(now)).count(),
             is_evicting: self.evictions.is_rising(now),
             commits_trail_us: self.commits_trail_us,
             outbox_wait_us: self.files.values().min().map(|&at| now - at).filter(|&us| us > PATIENCE_US),
@@ -133,6 +168,7 @@ mod tests {
         present: Option<u64>,
         sent: u64,
         lost: u64,
+        gaps: u64,
         evictions: u64,
         files: std::ops::Range<u64>,
     }
@@ -153,6 +189,8 @@ mod tests {
         let is_troubled = |&second: &u64| {
             let (now, state) = (SteadyTime::from_micros(second * SECOND), story(second));
             watch.handle_counters(3, &TapCounters { dropped: state.lost, ..TapCounters::default() }, now);
+            let present_us = state.present.map(|present| present * SECOND);
+            watch.handle_gaps(3, present_us, state.gaps, state.committed * SECOND, now);
             let file = |sequence| ObjectId {
                 commit: CommitId { node: NodeId(0), epoch: 1, sequence },
                 content: Content::File(0),
@@ -160,7 +198,7 @@ mod tests {
             let sight = Sight {
                 committed_us: state.committed * SECOND,
                 is_live: state.present.is_some(),
-                present_us: state.present.map(|present| present * SECOND),
+                present_us,
                 sent_us: state.sent * SECOND,
                 cycle_us: 4 * SECOND,
                 evictions: state.evictions,
@@ -187,6 +225,13 @@ mod tests {
         // New agents count from zero.
         let lost = |s| [50, 0, 7][s as usize / 20];
         assert_eq!(troubled(|s| Second { lost: lost(s), ..live(s) }), Vec::from_iter(40..50));
+    }
+
+    #[test]
+    fn a_live_taps_gaps_show_but_not_the_time_before_its_start_or_a_recordings() {
+        assert_eq!(troubled(|s| Second { gaps: s.clamp(9, 20), ..live(s) }), Vec::from_iter(10..30));
+        assert_eq!(troubled(|s| Second { gaps: s.min(5), ..live(s) }), []);
+        assert_eq!(troubled(|s| Second { gaps: s, committed: s, sent: 9000, ..Second::default() }), []);
     }
 
     #[test]
