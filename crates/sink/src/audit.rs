@@ -47,8 +47,11 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
 /// Checks the sink's files for these minutes. What is older than the oldest record file has expired, and the same
 /// goes for summaries unless they are the source.
 pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Findings, SinkError> {
-    let first =
-        |root| async move { MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst).next().await };
+    let first = |root| async move {
+        let mut walk = MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst);
+        // A report needs no record file, and so need not wait for this.
+        if source == Source::Records { walk.next_with_files().await } else { walk.next().await }
+    };
     let (top, usual, long, summaries) =
         futures::try_join!(sink.top(), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
     let mut audit = Audit {

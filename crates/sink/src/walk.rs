@@ -47,6 +47,16 @@ impl MinuteWalk {
         }
         Ok(None)
     }
+
+    /// Passes over empty folders, which expiry by age leaves behind.
+    pub async fn next_with_files(&mut self) -> Result<Option<u64>, SinkError> {
+        while let Some(minute) = self.next().await? {
+            if !self.sink.list(&minute_folder(self.root, minute)).await?.is_empty() {
+                return Ok(Some(minute));
+            }
+        }
+        Ok(None)
+    }
 }
 
 /// Finds the record files that may hold a `last_seen` within a range of minutes, roughly in time order.

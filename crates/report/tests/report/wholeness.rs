@@ -157,6 +157,25 @@ async fn the_documented_retention_is_no_problem() {
 }
 
 #[tokio::test]
+async fn record_files_that_expire_may_leave_their_folders_behind() {
+    let fixture = Fixture::full().await;
+    let is_old = |path: &&String| ["/08/00/", "/08/01/", "/long/"].iter().any(|folder| path.contains(folder));
+    for path in fixture.sink.list("connections").await.unwrap().iter().filter(is_old) {
+        fs::remove_file(fixture.path(path)).unwrap();
+    }
+    let with_folders = fixture.found("").await;
+    assert!(with_folders.0 < ALL);
+    for folder in ["connections/2027-01-15/08/00", "connections/2027-01-15/08/01", "connections/long"] {
+        fs::remove_dir_all(fixture.path(folder)).unwrap();
+    }
+    assert_eq!(with_folders, fixture.found("").await);
+    for path in fixture.sink.list("connections").await.unwrap() {
+        fs::remove_file(fixture.path(&path)).unwrap();
+    }
+    assert_eq!(fixture.found("").await, (0, vec![]));
+}
+
+#[tokio::test]
 async fn a_nodes_file_may_be_on_its_way_or_among_the_first_to_expire() {
     let fixture = Fixture::full().await;
     let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
