@@ -26,14 +26,14 @@ struct NotYet(String);
 
 #[derive(Clone)]
 pub struct AdminClient {
-    client: Client,
+    tls: Tls,
     nodes: Vec<NodeEntry>,
 }
 
 impl AdminClient {
     pub fn new(config: &Config) -> anyhow::Result<AdminClient> {
         Ok(AdminClient {
-            client: Client::new(Tls::new(&config.credentials(&Identity::Admin)?)?, Service::Admin),
+            tls: Tls::new(&config.credentials(&Identity::Admin)?)?,
             nodes: config.nodes.clone(),
         })
     }
@@ -52,6 +52,8 @@ impl AdminClient {
     /// The leader's view, or else that of whichever node answers. Each is asked once.
     pub async fn status_now(&self) -> anyhow::Result<Status> {
         let attempts = self.nodes.iter().map(|node| async move {
+            // A slow resolver is not the node's silence.
+            _ = timeout(CHANGE_TIMEOUT, self.tls.wait_for_name(&node.address)).await;
             // Voters are asked first: they know more, and a large cluster then gets few connections.
             if !node.voter {
                 sleep(STATUS_TIMEOUT / 6).await;
@@ -180,7 +182,8 @@ impl AdminClient {
         // The cluster learns that its leader has moved only by a command to that leader.
         let listed = self.nodes.iter().filter(|entry| entry.name == name);
         let target = listed.fold(Target::new(name, address), |target, entry| target.or_at(&entry.address));
-        let link = timeout_at(deadline, self.client.connect(&target));
+        let client = Client::new(self.tls.clone(), Service::Admin);
+        let link = timeout_at(deadline, client.connect(&target));
         let (mut reader, mut writer) = link.await.ok().with_context(silence)??.split();
         let exchange = async {
             writer.send(&[messages::encode(request)]).await?;
@@ -189,5 +192,34 @@ impl AdminClient {
             )?)
         };
         timeout_at(deadline, exchange).await.ok().with_context(silence)?.context(node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Error, ErrorKind};
+
+    use crosstap_config::TapEntry;
+    use crosstap_names::Names;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_slow_look_up_is_waited_for_and_not_taken_for_the_nodes_silence() {
+        let dir = tempfile::tempdir().unwrap();
+        let (name, site) = (String::from("n1"), String::from("main"));
+        let taps = vec![TapEntry { name: name.clone(), site: site.clone() }];
+        let nodes =
+            vec![NodeEntry { name, site, address: "n1.invalid:1".into(), voter: true, metrics: None }];
+        crosstap_config::create(dir.path(), &Config { nodes, taps, ..Config::default() }).unwrap();
+        let client = AdminClient::new(&Config::load(dir.path()).unwrap()).unwrap();
+        let first = std::sync::Once::new();
+        let names = Names::new(move |_| {
+            first.call_once(|| std::thread::sleep(STATUS_TIMEOUT + RETRY));
+            Err(Error::new(ErrorKind::NotFound, "the resolver's answer"))
+        });
+        let client = AdminClient { tls: client.tls.with_names(names), ..client };
+        let error = format!("{:#}", client.status_now().await.unwrap_err());
+        assert!(error.contains("the resolver's answer"), "{error}");
     }
 }

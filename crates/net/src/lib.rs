@@ -10,7 +10,6 @@ mod admin;
 mod client;
 mod direct;
 mod link;
-mod names;
 mod outdated;
 mod pool;
 mod service;

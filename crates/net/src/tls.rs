@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_config::{Credentials, Identity, NODE_SERVER_NAME};
+use crosstap_names::Names;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustls::client::Resumption;
@@ -21,7 +22,6 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::names::Names;
 use crate::{Link, Service, direct, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
@@ -92,6 +92,16 @@ impl Tls {
     /// Looks up the host name in `address` now, so that the first link to it need not wait for a resolver.
     pub fn prepare(&self, address: &str) {
         self.names.prepare(address);
+    }
+
+    /// Returns once the host name in `address` has an answer, good or bad.
+    pub(crate) async fn wait_for_name(&self, address: &str) {
+        self.names.wait_for(address).await;
+    }
+
+    #[cfg(test)]
+    pub(crate) fn with_names(self, names: Names) -> Tls {
+        Tls { names: Arc::new(names), ..self }
     }
 
     /// Opens a link to the node called `node_name`, which listens at `address`.

@@ -2,17 +2,21 @@
 
 use std::error::Error;
 use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use crosstap_names::Names;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::HttpError;
+use object_store::client::{DnsFuture, DnsResolver, HttpError};
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{
     BackoffConfig, ClientOptions, GetOptions, GetRange, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
 };
+use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use super::Entries;
@@ -41,6 +45,14 @@ impl Bucket {
         address: &str,
         settings: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Bucket, String> {
+        Bucket::with_names(address, settings, Names::default())
+    }
+
+    fn with_names(
+        address: &str,
+        settings: impl IntoIterator<Item = (String, String)>,
+        names: Names,
+    ) -> Result<Bucket, String> {
         let location =
             address.strip_prefix("s3://").filter(|rest| !rest.is_empty() && !rest.starts_with('/'));
         let location = location.ok_or("expected a directory or s3://bucket/prefix")?;
@@ -57,6 +69,7 @@ impl Bucket {
             None => DEFAULT_TIMEOUT,
         };
         let client = ClientOptions::new().with_connect_timeout(CONNECT_TIMEOUT).with_timeout_disabled();
+        let client = client.with_dns_resolver(Arc::new(KeptNames(AssertUnwindSafe(Arc::new(names)))));
         let store = |client, max_retries, retry_timeout| {
             let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
             let builder = builder(client, &settings)?.with_bucket_name(bucket);
@@ -125,6 +138,27 @@ impl Bucket {
         Ok(Entries {
             files: listing.objects.into_iter().map(|file| file.location.into()).collect(),
             folders: listing.common_prefixes.into_iter().map(String::from).collect(),
+        })
+    }
+}
+
+/// The client's own look-up is part of each attempt to connect, and a slow one would never end in time.
+struct KeptNames(AssertUnwindSafe<Arc<Names>>);
+
+impl std::fmt::Debug for KeptNames {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("KeptNames")
+    }
+}
+
+impl DnsResolver for KeptNames {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let (names, address) = (Arc::clone(&self.0), format!("{host}:0"));
+        Box::pin(async move {
+            let mut hosts: Vec<_> = names.addresses(&address).await?.iter().map(|at| at.ip()).collect();
+            // As the client would, to spread the load over the store's addresses.
+            hosts.shuffle(&mut rand::rng());
+            Ok(hosts)
         })
     }
 }
@@ -199,5 +233,32 @@ where
             Some(io::ErrorKind::Other) => tokio::time::sleep(MAX_BACKOFF / 2).await,
             _ => return outcome,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::SocketAddr;
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use crosstap_testkit::S3Mock;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_look_up_may_take_longer_than_an_attempt_to_connect() {
+        static HAS_ANSWERED: AtomicBool = AtomicBool::new(false);
+        let mock = S3Mock::start();
+        let settings =
+            mock.settings().into_iter().map(|(key, value)| (key, value.replace("127.0.0.1", "localhost")));
+        let names = Names::new(|_| {
+            std::thread::sleep(CONNECT_TIMEOUT + Duration::from_millis(500));
+            HAS_ANSWERED.store(true, Ordering::Relaxed);
+            Ok(vec![SocketAddr::from(([127, 0, 0, 1], 0))])
+        });
+        let bucket = Bucket::with_names(S3Mock::SINK, settings, names).unwrap();
+        bucket.put("a", "b".into()).await.unwrap();
+        assert_eq!(bucket.get("a").await.unwrap(), "b");
+        assert!(HAS_ANSWERED.load(Ordering::Relaxed), "another resolver was asked");
     }
 }

@@ -16,7 +16,7 @@ const FRESH_WAIT: Duration = Duration::from_millis(100);
 
 type Resolve = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 
-pub(crate) struct Names {
+pub struct Names {
     resolve: Arc<Resolve>,
     entries: Mutex<HashMap<String, watch::Sender<Entry>>>,
 }
@@ -35,7 +35,8 @@ impl Default for Names {
 }
 
 impl Names {
-    fn new(resolve: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Names {
+    /// With a resolver other than the host's.
+    pub fn new(resolve: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Names {
         Names { resolve: Arc::new(resolve), entries: Mutex::default() }
     }
 
@@ -43,6 +44,15 @@ impl Names {
     pub fn prepare(&self, address: &str) {
         if address.parse::<SocketAddr>().is_err() && !self.entries.lock().unwrap().contains_key(address) {
             self.look_up(address);
+        }
+    }
+
+    /// Returns once a name has been looked up for the first time, with or without success.
+    pub async fn wait_for(&self, address: &str) {
+        self.prepare(address);
+        let entry = self.entries.lock().unwrap().get(address).map(watch::Sender::subscribe);
+        if let Some(mut entry) = entry {
+            _ = entry.wait_for(|entry| entry.answer.is_some()).await;
         }
     }
 
