@@ -45,6 +45,11 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
     /// Who should be in the group. Every peer replicates the state, and non-voters do so as learners.
     fn peers(&self) -> Vec<Peer>;
 
+    /// Whether this peer can be given a vote that it does not have yet. One that exits then would count against the quorum.
+    fn is_fit_to_vote(&self, _name: &str) -> bool {
+        true
+    }
+
     /// Whether this peer has left for good, so that it means nothing if a node's seeds still name it.
     fn has_retired(&self, _name: &str) -> bool {
         false

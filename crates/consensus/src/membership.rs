@@ -22,7 +22,7 @@ const CAUGHT_UP_SILENCE: Duration = Duration::from_micros(crosstap_timing::ELECT
 const CAUGHT_UP_ENTRIES: u64 = 100;
 
 impl<M: Machine> Consensus<M> {
-    /// Those whose votes count now. A voter of [`Machine::peers`] joins them only once it has caught up.
+    /// Those whose votes count now. A voter of [`Machine::peers`] joins them only once it has caught up and is fit.
     pub fn voters(&self) -> watch::Receiver<Vec<String>> {
         self.local.voters.subscribe()
     }
@@ -66,11 +66,13 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
             (wanted, wanted_since) = (peers, Instant::now());
         }
         let group = metrics.membership_config.membership();
+        let mut ready = caught_up(&metrics);
+        ready.retain(|name| {
+            group.voter_ids().any(|voter| voter == *name) || state.borrow().is_fit_to_vote(name.as_str())
+        });
         if !group.voter_ids().any(|name| name == metrics.id) {
             hand_over(raft, None).await;
-        } else if let Some(change) =
-            next_change(group, &wanted, &caught_up(&metrics), wanted_since.elapsed() > GRACE)
-        {
+        } else if let Some(change) = next_change(group, &wanted, &ready, wanted_since.elapsed() > GRACE) {
             match raft.change_membership(change.clone(), true).await {
                 Ok(_) => tracing::info!(?change, "changed the Raft group"),
                 Err(error) => tracing::debug!(?change, %error, "could not change the Raft group yet"),

@@ -20,6 +20,12 @@ impl Machine for Replica {
         self.0.current().nodes().map(|(_, member)| peer(member.spec.clone())).collect()
     }
 
+    /// A node boots only once it has checked its file and its sink against the cluster's.
+    fn is_fit_to_vote(&self, name: &str) -> bool {
+        let cluster = self.0.current();
+        cluster.node_named(name).is_some_and(|node| cluster.member(node).up)
+    }
+
     fn has_retired(&self, name: &str) -> bool {
         let cluster = self.0.current();
         cluster.node_named(name).is_none() && cluster.members.iter().any(|member| member.spec.name == name)

@@ -98,6 +98,33 @@ fn a_cluster_of_one_goes_on_while_an_added_voter_has_yet_to_start() {
 }
 
 #[test]
+fn an_added_voter_that_refuses_to_start_gets_no_vote_until_it_is_mended() {
+    let mut rig = start(1);
+    assert_exports(&mut rig, 0);
+    let (port, path) = (crosstap_local::reserve_port().unwrap(), rig.cluster.config_path());
+    let address = port.local_addr().unwrap();
+    let added = format!("\n[[node]]\nname = \"n2\"\naddress = \"{address}\"\nvoter = true\n");
+    let text = std::fs::read_to_string(&path).unwrap() + &added;
+    std::fs::write(&path, &text).unwrap();
+    succeed(crosstap("init --issue-node n2").arg(&rig.cluster.config.dir));
+    succeed(&mut rig.command("admin add-node n2"));
+
+    let bare = rig.dir.path().join("bare");
+    std::fs::create_dir(&bare).unwrap();
+    let others: Vec<_> = text.lines().filter(|line| !line.starts_with("sink")).collect();
+    std::fs::write(&path, format!("sink = {bare:?}\n{}", others.join("\n"))).unwrap();
+    let start_n2 = "node --name n2 --workers 1 --memory 512MiB";
+    fail_with(&mut rig.command(start_n2), "is not the one that");
+    std::fs::write(&path, text).unwrap();
+    assert_exports(&mut rig, 1);
+
+    let _n2 = Job::start(&mut rig.command(start_n2));
+    wait(&mut rig, "give it its vote", |status| {
+        status.restart_obstacle.as_ref().is_some_and(|why| why.contains("fewer than three"))
+    });
+}
+
+#[test]
 fn the_only_voter_moves_to_another_address() {
     move_only_node(&mut start(1));
 }
