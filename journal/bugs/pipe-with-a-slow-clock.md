@@ -24,3 +24,4 @@ and a needless mark is the lesser harm. Such a tool shows itself by ending its d
 
 **Tests.** `pipe_clock::tests` in `crates/agent`. They test new logic, so the tester's script is what failed on the old code. `a_slow_clock_behind_a_sparse_pipe_…` is expected to fail.
 With the fix, all of its records are partial at 0.6 and 1.5 s behind, and all are whole and right with a true clock.
+`a_pipe_is_a_gap_while_its_clock_is_behind_…` was seen to fail if the feed gives `PipeClock` no frames, and if it makes no gap of the answer.

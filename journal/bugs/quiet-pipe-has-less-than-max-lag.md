@@ -27,5 +27,7 @@ A longer wait would split those, and not holding the watermark would leave recor
 **Cost.** A number more in each heartbeat. A quiet pipe or a card that is heard, and keeps falling behind, is given up on up to 3 s later. A node that has restarted and has not heard the tap
 does not know its delay. The pause is still [a gap](drops-behind-a-backlog.md). No real network card was tried.
 
-**Tests.** `a_tap_whose_source_makes_it_trail_is_waited_for_…` in `crates/cluster` failed on the old code. `pipe_pace::tests::a_quiet_pipes_agent_can_stall_…` in `crates/agent` checks that a pipe asks for enough.
-Its earlier form could pass only if a pipe's frames were waited for half as long.
+**Tests.** `a_tap_whose_source_makes_it_trail_is_waited_for_…` in `crates/cluster` failed on the old code. `pipe_pace::tests::a_quiet_pipes_agent_can_stall_…` in `crates/agent` checks that what a pipe asks for covers every round until its watermark moves again, and was seen to fail with 0 and 1.9 s.
+Its first form allowed for nothing, and could pass only if a pipe's frames were waited for half as long. Its second added the 3 s itself, so it passed whatever the pipe asked for.
+`a_pipes_heartbeats_ask_for_its_delay_…` and `a_cards_heartbeats_ask_…` were seen to fail if a pipe, a card or the heartbeat says 0, or if a busy pipe asks too.
+No test opens a real card, so none checks that the capture passes its delay to the feed.

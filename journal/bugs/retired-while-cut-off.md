@@ -11,4 +11,5 @@ in that state exits with the error that other retired nodes give.
 
 **Cost.** Those questions, while there is no leader.
 
-**Test.** `a_node_that_was_removed_while_it_was_cut_off_finds_out` in `crates/consensus`. It uses the new call, so it cannot run on the old code. The check's own history now passes.
+**Tests.** `a_node_that_was_removed_while_it_was_cut_off_finds_out` in `crates/consensus`. It uses the new call, so it cannot run on the old code. The check's own history now passes.
+`a_node_that_never_gets_the_entry_that_retires_it_…` in `crates/cli` was seen to fail without the call in a running node, and without that in a starting one.

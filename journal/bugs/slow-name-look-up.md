@@ -13,3 +13,4 @@
 **Measured.** With the leader killed, no record is late. With all three nodes killed and started 3 s later, none of 15,096 is, and the worst delay is 25.7 s. At first 7,720 were late, and 277 while those two look-ups ran one after the other.
 
 **Tests.** Those in `names.rs` have a stand-in for the resolver. They test new code, so they could not be run on the old. `a_starting_node_looks_up_the_two_names_…` in `crates/cli` preloads a resolver that answers only two look-ups at once. It fails if they run one after the other.
+Three more were each seen to fail without one use of the kept answers: `a_connection_goes_to_the_last_answer_…` in `crates/net`, and `a_starting_node_looks_up_the_other_nodes_…` and `a_follower_looks_up_an_added_node_…` in `crates/cli`.

@@ -229,3 +229,21 @@ fn identity_in(certificate: &CertificateDer) -> Option<Identity> {
 fn denied(message: String) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, message)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Mutex;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_connection_goes_to_the_last_answer_when_the_resolver_has_none() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let only_answer = Mutex::new(Some(vec![address]));
+        let names = Names::new(move |_| only_answer.lock().unwrap().take().ok_or(ErrorKind::TimedOut.into()));
+        for _ in 0..2 {
+            assert_eq!(dial(&names, "a name").await.unwrap().peer_addr().unwrap(), address);
+        }
+    }
+}

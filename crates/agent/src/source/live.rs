@@ -1,9 +1,12 @@
 //! Sources that follow the wall clock: interfaces, and pipes from capture tools.
 
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crosstap_capture::{DropReport, Interface, InterfaceOptions, Round};
+use crosstap_capture::{DropReport, Interface, InterfaceOptions, Repair, Round};
 use crosstap_clock::wall_us;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
@@ -60,6 +63,12 @@ impl LiveFeed {
         };
         feed.report_skew(None);
         feed
+    }
+
+    /// Holds batches back until an interface's drop counters cover them, and asks the nodes to allow for that.
+    fn wait_for_counters(&mut self, delay_us: u64) {
+        self.holdback = Holdback::new(delay_us);
+        self.shared.state.lock().buffer.source_delay_us = delay_us;
     }
 
     #[inline]
@@ -194,8 +203,24 @@ impl LiveFeed {
         }
     }
 
-    fn follow_pipe(&mut self, pace: &mut PipePace, slicing: &Slicing) {
-        let now_us = wall_us();
+    #[inline]
+    fn push_from_pipe(&mut self, pace: &mut PipePace, frame: &Frame, repair: Repair) {
+        // Undoes the reader's repair of clock steps, because the guard has to see them.
+        let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
+        if self.guard.is_ahead(frame.time_us) {
+            self.check_clocks();
+        }
+        if repair.after_gap {
+            self.guard.declare_gap(frame.time_us.saturating_add(1));
+        }
+        self.push(&frame, repair.restamped);
+        if !self.guard.is_ahead(frame.time_us) {
+            pace.handle_frame(frame.time_us);
+            self.pipe_clock.handle_frame(frame.time_us);
+        }
+    }
+
+    fn follow_pipe(&mut self, pace: &mut PipePace, slicing: &Slicing, now_us: u64) {
         pace.max_lag_us = self.shared.state.lock().max_lag_us.unwrap_or(slicing.max_lag_us);
         self.check_pipe_clock(now_us, slicing.max_skew_us);
         if pace.was_held_up(now_us, slicing.max_skew_us) || self.pipe_clock.is_behind() {
@@ -263,8 +288,7 @@ pub fn capture(
     slicing: &Slicing,
 ) -> anyhow::Result<()> {
     let mut feed = LiveFeed::start(shared, slicing, interface.started_us());
-    feed.holdback = Holdback::new(interface.counter_delay_us());
-    shared.state.lock().buffer.source_delay_us = interface.counter_delay_us();
+    feed.wait_for_counters(interface.counter_delay_us());
     feed.guard.trust_all_frames();
     let (mut was_up, mut had_lro, mut closing_us) = (true, false, None);
     let mut rounds = || loop {
@@ -322,26 +346,14 @@ pub fn read_pipe(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> 
     let reader = std::thread::spawn(move || {
         pipe.read(|frame, repair| {
             let (Some(feed), pace) = &mut *reader_slot.lock() else { return false };
-            // Undoes the reader's repair of clock steps, because the guard has to see them.
-            let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
-            if feed.guard.is_ahead(frame.time_us) {
-                feed.check_clocks();
-            }
-            if repair.after_gap {
-                feed.guard.declare_gap(frame.time_us.saturating_add(1));
-            }
-            feed.push(&frame, repair.restamped);
-            if !feed.guard.is_ahead(frame.time_us) {
-                pace.handle_frame(frame.time_us);
-                feed.pipe_clock.handle_frame(frame.time_us);
-            }
+            feed.push_from_pipe(pace, frame, repair);
             true
         })
     });
     while !reader.is_finished() && shared.sleep(PIPE_ROUND).is_ok() {
         let (Some(feed), pace) = &mut *slot.lock() else { break };
         feed.check_clocks();
-        feed.follow_pipe(pace, slicing);
+        feed.follow_pipe(pace, slicing, wall_us());
     }
     let ended = reader.is_finished();
     let feed = slot.lock().0.take();

@@ -230,11 +230,14 @@ mod tests {
     fn a_quiet_pipes_agent_can_stall_for_nearly_max_lag() {
         let pace = &mut after_frames(0, 1000);
         let Reached(watermark_us) = silence(pace, 20..10_001) else { panic!("a quiet pipe goes on") };
+        let excused_us = watermark_us + pace.source_delay_us(us(10_000), false);
         let woke_us = us(10_000) + pace.max_lag_us - SECOND;
-        assert!(
-            woke_us + CATCH_UP_US - (watermark_us + SOURCE_DELAY_US) <= pace.max_lag_us,
-            "the tap is over max-lag behind when it wakes"
-        );
+        for now_us in (woke_us..).step_by(20_000) {
+            assert!(now_us - excused_us <= pace.max_lag_us, "the tap is over max-lag behind when it wakes");
+            if matches!(pace.handle_round(now_us, false), Reached(time_us) if time_us > us(20_000)) {
+                break;
+            }
+        }
     }
 
     /// An open bug: see journal/bugs/drops-behind-a-backlog.md.

@@ -4,6 +4,7 @@ mod agents;
 mod analyze;
 mod clocks;
 mod commands;
+mod cut_off;
 mod distance;
 mod founding;
 mod generated;

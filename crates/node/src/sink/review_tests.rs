@@ -183,3 +183,33 @@ async fn a_write_that_lasted_while_the_others_moved_does_not_count() {
     assert_eq!(write.await, None, "the file would be struck off");
     assert!(nodes.old("file").exists());
 }
+
+/// Peers that never answer. It passes on how long each question may take.
+struct Limits(tokio::sync::mpsc::UnboundedSender<Duration>);
+
+impl Witnesses for Limits {
+    fn ask(&mut self, _: &NodeSpec, _: Question, limit: Duration) -> BoxFuture<'static, Option<Answer>> {
+        self.0.send(limit).unwrap();
+        Box::pin(std::future::pending())
+    }
+}
+
+#[tokio::test]
+async fn a_node_whose_mark_was_slow_to_write_gives_the_others_twice_as_long_to_read_it() {
+    const SLOW: Duration = Duration::from_millis(1100);
+    let nodes = Nodes::start(2).await;
+    let data_dir = TempDir::new().unwrap();
+    let sink = NodeSink::open(nodes.me.files().address(), "n0", KEY, data_dir.path()).unwrap();
+    // The write begins with a read of this file, and a pipe is read until its writer leaves.
+    let memo = data_dir.path().join("sink");
+    assert!(std::process::Command::new("mkfifo").arg(&memo).status().unwrap().success());
+    std::thread::spawn(move || {
+        let _writer = fs::File::create(&memo).unwrap();
+        fs::remove_file(memo).unwrap();
+        std::thread::sleep(SLOW);
+    });
+    let ((asked, mut limits), cluster) = (tokio::sync::mpsc::unbounded_channel(), Arc::new(nodes.cluster));
+    tokio::spawn(sink.watch(move || cluster.clone(), Limits(asked), Duration::MAX));
+    let limit = timeout(LIMIT, limits.recv()).await.unwrap().unwrap();
+    assert!(limit >= 2 * SLOW && limit > ANSWER_TIMEOUT, "they get {limit:?}");
+}
