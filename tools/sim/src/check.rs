@@ -14,6 +14,7 @@ use crosstap_verify::{Closings, earlier_tries_us, early_pieces_add_up, exposure_
 
 use crate::deadlines::{Deadlines, worst};
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
+use crate::lateness::{Arrival, none_is_uncounted};
 use crate::reference::Reference;
 use crate::summaries::is_inherent;
 use crate::workload::HASH_KEY;
@@ -55,12 +56,14 @@ pub enum Violation {
 type Exported = BTreeMap<FlowKey, Vec<(Record, u64)>>;
 
 pub fn promises(world: &mut World) -> Result<(), Violation> {
-    let mut labels = world.workload.labels();
+    let (mut labels, mut arrivals) = (world.workload.labels(), Vec::new());
     let (mut exported, mut closings) = (Exported::new(), Closings::default());
-    for (path, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
-        let path = RecordPath::parse(path).expect("record files are named by the layout");
-        let keep = |record| {
+    for (name, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        let path = RecordPath::parse(name).expect("record files are named by the layout");
+        let (at_us, changes_before) = (world.capture_time_us(*arrived_us), world.raft.changes_before[name]);
+        let keep = |record: Record| {
             closings.add(&path, &record);
+            arrivals.push(Arrival { seen_us: record.last_seen_us, at_us, changes_before });
             exported.entry(key_of(&record)).or_default().push((record, *arrived_us));
         };
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
@@ -80,9 +83,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         partial_records_have_a_cause(world, &exported)?;
     }
     evictions_are_counted(world, &exported)?;
-    let times_us =
-        exported.values().flatten().map(|(r, at_us)| (r.last_seen_us, world.capture_time_us(*at_us)));
-    crate::lateness::none_is_uncounted(world, times_us)?;
+    none_is_uncounted(world, &arrivals)?;
     let on_time = records_are_on_time(world, &exported);
     let summaries = crate::summaries::check(world, &records().collect::<Vec<_>>(), &closings, &reference);
     worst([on_time, summaries].into_iter().filter_map(Result::err))

@@ -9,9 +9,16 @@ use crate::gaps::possible_gaps;
 use crate::scenario::Kind;
 use crate::world::{TRAFFIC_STARTS_US, World};
 
-/// Takes each record's last packet and arrival, both in capture time. A file that is uploaded twice is counted
-/// by the later time, so this bound is on one side only.
-pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64)>) -> Result<(), Violation> {
+/// A record in the sink. Its last packet and its arrival are both in capture time.
+pub struct Arrival {
+    pub seen_us: u64,
+    pub at_us: u64,
+    /// How many changes of the settings had been ordered when it was committed. No later one moves its deadline.
+    pub changes_before: usize,
+}
+
+/// A file that is uploaded twice is counted by the later time, so this bound is on one side only.
+pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Violation> {
     use Kind::*;
     let scenario = world.scenario;
     // With these faults every tap keeps time, so a deadline begins with the end of its last packet's step.
@@ -53,19 +60,25 @@ pub fn none_is_uncounted(world: &World, times_us: impl Iterator<Item = (u64, u64
     };
     // Only a tap that holds the shards up has records exported before the time that an order is dated to.
     let may_be_early = !are_taps_spared || scenario.faults.iter().any(|fault| cuts_taps(fault.kind));
-    let (deadline, earlier) = (world.deadline(), world.deadlines_before_backdated_orders());
-    let least = times_us.fold((0, 0), |(late, worst_us), (seen_us, at_us)| {
-        let (delay_us, allowed_us) =
-            (at_us.saturating_sub(latest_start_us(seen_us)), deadline.allowed_us(seen_us));
-        // A record that was exported before an order shortened its timeout is held to the one that it had then.
-        let was_in_time =
-            earlier.iter().any(|(from_us, then)| seen_us < *from_us && delay_us <= then.allowed_us(seen_us));
-        let may_precede = world
-            .backdated_orders_us()
-            .any(|us| !us.is_empty() && seen_us < us.start && at_us <= us.end + allowed_us + error_us);
-        let is_late = delay_us > allowed_us && !(may_be_early && was_in_time && may_precede);
-        (late + u64::from(is_late), delay_us.max(worst_us))
-    });
+    let earlier = world.deadlines_before_backdated_orders();
+    let in_force =
+        Vec::from_iter((0..=world.changes.len()).map(|count| world.deadline_after(&world.changes[..count])));
+    let least =
+        arrivals.iter().fold((0, 0), |(late, worst_us), &Arrival { seen_us, at_us, changes_before }| {
+            let (delay_us, allowed_us) = (
+                at_us.saturating_sub(latest_start_us(seen_us)),
+                in_force[changes_before].allowed_us(seen_us),
+            );
+            // A record that was exported before an order shortened its timeout is held to the one that it had then.
+            let was_in_time = earlier
+                .iter()
+                .any(|(from_us, then)| seen_us < *from_us && delay_us <= then.allowed_us(seen_us));
+            let may_precede = world
+                .backdated_orders_us()
+                .any(|us| !us.is_empty() && seen_us < us.start && at_us <= us.end + allowed_us + error_us);
+            let is_late = delay_us > allowed_us && !(may_be_early && was_in_time && may_precede);
+            (late + u64::from(is_late), delay_us.max(worst_us))
+        });
     let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
     if late_records < least.0 || worst_delay_us < least.1 {
         return Err(Violation::UncountedLateness(format!(

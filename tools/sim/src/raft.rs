@@ -3,6 +3,7 @@
 //! Proposals are lost, repeated and overtaken, each node's view lags, and a deposed leader goes on
 //! believing in itself for a while. That Raft keeps its own promises is tested with the consensus crate.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crosstap_cluster::node::Input;
@@ -28,11 +29,20 @@ pub struct Raft {
     pub is_stalled: bool,
     /// Also those that never arrived.
     pub proposals: u64,
+    /// For each file that was committed, how many changes of the settings had been ordered by then.
+    pub changes_before: BTreeMap<String, usize>,
 }
 
 impl Raft {
     pub fn new(genesis: ClusterState) -> Raft {
-        Raft { cluster: Arc::new(genesis), leader: None, election_us: None, is_stalled: false, proposals: 0 }
+        Raft {
+            cluster: Arc::new(genesis),
+            leader: None,
+            election_us: None,
+            is_stalled: false,
+            proposals: 0,
+            changes_before: BTreeMap::new(),
+        }
     }
 }
 
@@ -133,6 +143,11 @@ impl World<'_> {
         self.figures.log_bytes += crosstap_protocol::messages::encode(command).len() as u64;
         let (taps, sequence) = (self.raft.cluster.taps.clone(), self.raft.cluster.admin_log.next_sequence());
         Arc::make_mut(&mut self.raft.cluster).apply(command);
+        for file in command.commit().iter().flat_map(|commit| &commit.files) {
+            if self.raft.cluster.object(file.object.id).is_some() {
+                self.raft.changes_before.entry(file.path.clone()).or_insert(self.changes.len());
+            }
+        }
         match command {
             Command::Taps { .. } => {
                 self.note_give_ups(&taps);

@@ -68,7 +68,7 @@ impl World<'_> {
             .collect()
     }
 
-    fn deadline_after(&self, changes: &[AppliedChange]) -> Deadline {
+    pub fn deadline_after(&self, changes: &[AppliedChange]) -> Deadline {
         let mut deadline = Deadline::default();
         deadline.order_idle_timeout(0, self.scenario.rules.idle_timeout_us);
         for &AppliedChange { change, from_us, .. } in changes {

@@ -131,15 +131,13 @@ fn the_promises_hold_if_stores_outlast_short_cuts() {
     }
 }
 
-/// This and the next are open: see journal/bugs/two-seeds-that-count-too-little.md.
+/// For this and the next, see journal/bugs/two-seeds-that-count-too-little.md.
 #[test]
-#[should_panic(expected = "UncountedLateness")]
 fn all_late_records_are_counted_if_timeouts_are_shortened_in_a_sink_outage() {
     check([4_801_121].into_iter());
 }
 
 #[test]
-#[should_panic(expected = "UncountedLateness")]
 fn the_worst_delay_is_right_after_a_lone_node_has_died_with_its_agents() {
     check([801_595].into_iter());
 }

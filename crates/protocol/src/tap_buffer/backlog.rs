@@ -17,6 +17,14 @@ impl Backlog {
         self.is_excused = true;
     }
 
+    /// All that was sent has arrived promptly, and the node is busy with an earlier step. If the account holds only one
+    /// batch, that was charged before this could be known.
+    pub fn handle_idle_link(&mut self, step_us: u64) {
+        if self.own_us <= step_us {
+            self.own_us = 0;
+        }
+    }
+
     /// A shard was assigned to the node, which now lacks the time from `sent_us` on.
     pub fn handle_assignment(&mut self, sent_us: u64) {
         (self.sent_us, self.is_excused) = (sent_us, true);

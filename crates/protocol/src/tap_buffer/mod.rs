@@ -543,10 +543,12 @@ impl TapBuffer {
             let has_arrived = 4 * session.transit.messages() <= session.waiting.messages();
             // But a step that comes in parts is always on its way to a distant node, however wide the link. The step
             // before counts too, since a narrow link begins each with a short queue.
-            let is_paced = step_start_us == credit.analysed_us
-                && session.transit.is_prompt_since(step_start_us.saturating_sub(self.hello.step_us));
-            if has_arrived || is_paced {
+            let is_prompt = session.transit.is_prompt_since(step_start_us.saturating_sub(self.hello.step_us));
+            if has_arrived || (is_prompt && step_start_us == credit.analysed_us) {
                 self.backlogs[node].excuse();
+            }
+            if is_prompt && session.transit.messages() == 0 && step_start_us > credit.analysed_us {
+                self.backlogs[node].handle_idle_link(self.hello.step_us);
             }
             return None;
         }

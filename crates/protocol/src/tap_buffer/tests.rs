@@ -641,3 +641,19 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
     assert_eq!(address_after(1, 5, "old"), "new");
     assert_eq!(address_after(1, 12, "old"), "old");
 }
+
+#[test]
+fn a_batch_without_credit_is_no_lag_though_the_node_is_heard_before_the_next_poll() {
+    let buffer = &mut tap(true);
+    let withheld =
+        |received_messages| ToTap::Credit(Credit { analysed_us: 0, share_bytes: 0, received_messages });
+    push(buffer, 0);
+    connect(buffer, 0);
+    sent(buffer, 0);
+    buffer.handle_message(0, ack(1, 1, Spans::default()));
+    buffer.handle_message(0, withheld(0));
+    push(buffer, 1);
+    buffer.handle_message(0, withheld(0));
+    let [ToNode::Heartbeat(beat)] = &sent(buffer, 0)[..] else { panic!("no slice has credit") };
+    assert_eq!(beat.watermark_us, 2 * SECOND);
+}
