@@ -9,24 +9,20 @@ With a `max-lag` of 10 minutes and a `resume-window` of 5 s, an agent was frozen
 ## Cause
 A retirement holds from the committed position, which stands still while the cluster waits for a tap, or is stalled.
 
-## Fix
-The leader refuses to retire a live tap while the position trails the live taps by over a minute. Lowering `max-lag` first gives the tap up, which
-marks that time as a gap. A date in the order would be exact, but changes a stored command.
-
 The first try at reproducing it killed the agent, and showed nothing: an agent that closes its links is not waited for.
 
-## Cost, and what is left
-No live tap can be retired during a long stall. A retirement still holds from up to a minute before its order, so the run above ends as it did.
+## Fix
+The shards still stop waiting for the tap at the committed position. But the leader dates the order (`node/retirement.rs`), and the time from where a shard stops
+counting the tap up to that date is a gap. The date moves no shard and gives no other tap up, so a wrong one can only make records partial.
 
-## Test
-`waiting::a_tap_is_not_retired_as_of_a_time_long_past` in the simulator.
+- The date is the foremost of the taps' watermarks, the present, and the wall clock less the least lag that the shards have committed. The last holds after a restart with no
+  tap heard, also for a live replay of old traffic. Nodes report that lag, since the leader may have no shard. With neither a tap nor a lag, it is the wall clock.
+- Only taps that were declared before the order miss the retired one. A tap that was never fed leaves no gap, as before.
+- A sibling: a shard that had taken slices past the retirement ignored the gaps that the tap had declared among them.
 
-**A tester of the fixes** paused all agents for 100 s, so that no watermark showed the lag, and the retirement was dated 102 s back. The lag is now
-also measured against the present, which runs on without them.
-
-**Still open.** If the node has also restarted meanwhile, it knows no present, and takes the order
-(`a_retirement_is_not_dated_back_by_a_restart_…`). And a retirement holds from up to a minute before
-its order: `a_retirement_holds_from_its_order_though_the_cluster_trails_by_under_a_minute` is expected to fail.
+## A first fix, which was not enough
+Release 0.4.0 refused the order while the position trailed the live taps by over a minute. That left up to a minute, and any time after a restart with no tap heard.
+The refusal stays, since a retired tap's backlog is refused.
 
 ## A fix that was undone
 In 51273c4 the leader kept the order until the commits had reached its time, and gave up on silent taps to get there. Both tests passed. An independent
@@ -36,5 +32,11 @@ tester of that fix then showed on real processes that it lost packets in three w
 - An order that was refused in the end had still given its tap up, within `max-lag`.
 - It had to guess the order's capture time. After a live replay of older traffic it moved the cluster's time to the wall clock for good.
 
-The command also hung for a minute if the leader did, and Ctrl-C did not withdraw it. What is left to try is a date in the order, taken from the taps'
-watermarks, with a gap up to it. That needs a new stored command, and would not help after a restart with no tap heard.
+The command also hung for a minute if the leader did, and Ctrl-C did not withdraw it.
+
+## Cost
+Retiring a sound tap books a gap of up to a batch. The Raft log has a new command, `RetireTapAt`, and `RetireTap` in old logs does what it did. Nodes' reports have a new field.
+
+## Tests
+The four in `tools/sim/src/retiring.rs` look at the records, and all failed on the old code. They replace two expected failures, which asked for a refusal or a wait.
+`a_retirement_in_the_log_of_release_0_5_0_does_what_it_did` has a stored entry. The refusal's is `a_tap_is_not_retired_as_of_a_time_long_past`.

@@ -83,8 +83,11 @@ async fn make_change(
         );
         return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
     }
+    let change = command.change.clone();
+    let Some(change) = node.ask(move |node| node.dated(change)).await else { return stopping() };
+    let dated = AdminCommand { change, ..command };
     if outcome().is_none()
-        && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(command.clone()))).await
+        && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(dated))).await
     {
         return AdminReply::Unavailable(error.to_string());
     }

@@ -57,6 +57,11 @@ pub enum Admin {
     Set(SettingsChange),
     /// Starts capture time over once every feed has ended, and declares these taps again. Files may then be fed again.
     ResetTime(Vec<TapSpec>),
+    /// What the leader makes of `RetireTap`: the tap counts as missing up to the capture time of the order.
+    RetireTapAt {
+        name: String,
+        at_us: u64,
+    },
 }
 
 /// New values for some of the settings that can change on a running cluster.

@@ -220,6 +220,8 @@ pub struct Report {
     pub hears: Vec<NodeId>,
     /// How far its slowest live tap holds it behind its typical one.
     pub held_us: u64,
+    /// The least by which that tap has lately trailed the wall clock. It includes the age of replayed traffic.
+    pub least_lag_us: Option<u64>,
     pub lags: Vec<LagReport>,
     /// Whether this process has yet to hear some live tap that the cluster waits for.
     pub awaits_taps: bool,

@@ -33,6 +33,8 @@ mod repeats;
 mod replacing;
 #[cfg(test)]
 mod restarts;
+#[cfg(test)]
+mod retiring;
 mod scenario;
 #[cfg(test)]
 mod sealing;

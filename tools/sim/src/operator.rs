@@ -39,7 +39,8 @@ impl World<'_> {
             self.feeds[tap] += 1;
             self.schedule(SECOND, Event::StartAgent(tap));
         }
-        self.give(order);
+        let Some(process) = &self.hosts[leader].process else { return self.give(order) };
+        self.give(process.node.dated(order));
     }
 
     fn give(&mut self, change: Admin) {

@@ -358,33 +358,6 @@ fn nor_is_a_tap_retired_so_while_no_tap_is_heard() {
 }
 
 #[test]
-#[should_panic(expected = "the retirement is dated before its order")]
-fn a_retirement_holds_from_its_order_though_the_cluster_trails_by_under_a_minute() {
-    let scenario = scenario(600 * SECOND, vec![fault(&(Kind::TapStall, None, 15, 90))]);
-    let workload = Workload::new(&scenario);
-    let mut world = World::new(&scenario, &workload, false);
-    world.run_until(60 * SECOND).unwrap();
-    let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
-    let is_refused =
-        leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO).is_some();
-    let is_current = world.raft.cluster.highest_position_us() > world.capture_time_us(50 * SECOND);
-    assert!(is_refused || is_current, "the retirement is dated before its order");
-}
-
-#[test]
-#[should_panic(expected = "the restart hides how far the cluster trails")]
-fn a_retirement_is_not_dated_back_by_a_restart_while_no_tap_is_heard() {
-    let faults = [(Kind::CutTapsOff, None, 15, 200), (Kind::PowerCut, None, 20, 60)];
-    let scenario = scenario(600 * SECOND, faults.iter().map(fault).collect());
-    let workload = Workload::new(&scenario);
-    let mut world = World::new(&scenario, &workload, false);
-    world.run_until(90 * SECOND).unwrap();
-    let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
-    let risk = leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO);
-    assert!(risk.is_some(), "the restart hides how far the cluster trails");
-}
-
-#[test]
 fn distant_nodes_catch_up_in_time_after_a_cut_of_22_s() {
     for (kind, at_ms) in
         [Kind::CutSite, Kind::CutTapsOff].into_iter().flat_map(|kind| [(kind, 30_500), (kind, 31_700)])

@@ -125,7 +125,7 @@ impl TapMonitor {
         }
 
         let give_ups = by_tap.iter().filter_map(|(&tap, lags)| {
-            let incarnation = cluster.taps.get(usize::from(tap))?.incarnation;
+            let incarnation = cluster.taps.get(usize::from(tap)).filter(|tap| !tap.retired)?.incarnation;
             let (known, stale_until) = self.feeds.entry(tap).or_insert((incarnation, now));
             if std::mem::replace(known, incarnation) != incarnation {
                 *stale_until = now + SILENT_US;

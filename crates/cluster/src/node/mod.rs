@@ -19,6 +19,7 @@ mod outcomes;
 mod refusals;
 mod replicate;
 mod report;
+mod retirement;
 mod scrub;
 mod sessions;
 mod shards;

@@ -34,6 +34,7 @@ impl Node {
             awaits_sink,
             hears: self.controller.heard_nodes(now),
             held_us: reaches_us.map_or(0, |(typical_us, passed_us)| typical_us.saturating_sub(passed_us)),
+            least_lag_us: self.lags.least_lag_us,
             lags,
             awaits_taps: self.lags.awaits_taps(&cx.cluster),
             unreadable_shards: self.shards.unreadable(&self.fetcher).collect(),

@@ -11,9 +11,6 @@ use crosstap_protocol::status::{
 };
 use crosstap_timing::{SECOND, SteadyTime};
 
-/// Well above the default `max-lag`, so that only a stall or a long wait stands in the way of retiring a tap.
-const MAX_BACKDATING_US: u64 = 60 * SECOND;
-
 impl Node {
     pub fn status(&self) -> Status {
         self.status_since(SteadyTime::ZERO)
@@ -32,30 +29,8 @@ impl Node {
     pub fn risk_of(&self, admin: &Admin, since: SteadyTime) -> Option<String> {
         let census = self.census(since);
         let reason = census.quorum_at_risk(admin).or_else(|| census.refusal_reason(admin));
-        let reason = reason.or_else(|| self.backdating(admin))?;
+        let reason = reason.or_else(|| self.backlog_at_risk(admin))?;
         self.cx.cluster.refusal_reason(admin).or(Some(reason))
-    }
-
-    /// A retirement holds from the committed position. Connections since then would pass for whole without the tap.
-    fn backdating(&self, admin: &Admin) -> Option<String> {
-        let (Admin::RetireTap(name), cluster) = (admin, &self.cx.cluster) else { return None };
-        let position_us = cluster.highest_position_us();
-        if position_us == 0 || !cluster.taps[usize::from(cluster.tap_named(name)?)].is_live() {
-            return None;
-        }
-        let live = cluster.taps.iter().enumerate().filter(|(_, tap)| tap.is_live());
-        let sent_us = live.filter_map(|(id, _)| self.lags.of(id).watermark_us()).max();
-        // If no tap is heard, they may all be capturing on. The clock keeps this out of the way of `reset-time`.
-        let present_us = self.lags.present_us(self.cx.now).min(self.clocks.time_us(self.cx.now));
-        let sent_us = sent_us.max(present_us)?;
-        let behind_us = sent_us.saturating_sub(position_us);
-        (behind_us > MAX_BACKDATING_US).then(|| {
-            format!(
-                "the cluster is {} s behind its taps, and records of that time would pass for whole without {name}; \
-                 let it catch up first, and if it waits for that tap, lower max-lag with `crosstap admin set`",
-                behind_us / SECOND
-            )
-        })
     }
 
     fn census(&self, since: SteadyTime) -> Census<'_> {

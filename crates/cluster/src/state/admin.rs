@@ -57,7 +57,7 @@ impl ClusterState {
                 (self.taps.len() + specs.len() > usize::from(TapId::MAX))
                     .then(|| format!("a cluster has at most {} taps", TapId::MAX))
             }
-            Admin::RetireTap(name) => {
+            Admin::RetireTap(name) | Admin::RetireTapAt { name, .. } => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
             Admin::ResumeShards | Admin::Set(_) => None,
@@ -105,6 +105,7 @@ impl ClusterState {
             Admin::RetireNode(name) => self.set_membership(name, Membership::Retired),
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
+            Admin::RetireTapAt { name, at_us } => self.retire_tap_at(name, *at_us),
             Admin::ResumeShards => self.resume_shards(),
             Admin::ResetTime(specs) => {
                 // A file's feed has the same id whenever it is sent. A live agent that may still run stays out.
@@ -208,6 +209,18 @@ impl ClusterState {
             tap.until_us = Some(0);
         }
         self.add_taps(specs.to_vec());
+    }
+
+    /// The date moves no shard on, so it cannot have another tap's packets refused.
+    fn retire_tap_at(&mut self, name: &str, at_us: u64) {
+        let Some(id) = self.tap_named(name).filter(|&id| !self.taps[usize::from(id)].retired) else { return };
+        let tap = &self.taps[usize::from(id)];
+        let end_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX);
+        // One that was never fed had no part in the run.
+        let missing_until_us = if tap.feed.is_some() { at_us.min(end_us) } else { 0 };
+        self.retire_tap(name);
+        let tap = self.tap_mut(id);
+        tap.given_up_us = tap.given_up_us.max(missing_until_us);
     }
 
     fn retire_tap(&mut self, name: &str) {

@@ -17,7 +17,8 @@ pub struct Tap {
     pub declared_version: u64,
     /// The state version at which it was last declared or retired, or a feed began or ended.
     pub changed_version: u64,
-    /// Shards may pass the time before this without the tap's slices, and so make a gap.
+    /// Shards may pass the time before this without the tap's slices, and so make a gap. For a retired tap it is
+    /// the time of the order, which `until_us` precedes by as much as the commits trailed.
     pub given_up_us: u64,
     /// What that was when its feed was registered. A new agent is back, even to a node that has never heard it.
     pub recovered_from_us: u64,

@@ -66,6 +66,31 @@ fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
 }
 
 #[test]
+fn a_retirement_in_the_log_of_release_0_5_0_does_what_it_did() {
+    let mut stored = StoredState::V2(ClusterState::sample(&[10 * SECOND, 12 * SECOND]).into());
+    stored.apply(&crosstap_protocol::messages::decode(&[1, 6, 0, 7, 4, 1, b't']).unwrap());
+    let tap = &stored.current().taps[0];
+    assert_eq!((tap.retired, tap.until_us, tap.given_up_us), (true, Some(12 * SECOND), 12 * SECOND));
+}
+
+#[test]
+fn a_retirements_date_counts_once_and_only_for_time_that_a_feed_owed() {
+    let given_up_s = |edit: fn(&mut Tap)| {
+        let mut cluster = ClusterState::sample(&[10 * SECOND, 12 * SECOND]);
+        edit(cluster.tap_mut(0));
+        for at_us in [30 * SECOND, 40 * SECOND] {
+            cluster.administer_now(Admin::RetireTapAt { name: "t".into(), at_us });
+        }
+        assert_eq!(cluster.taps[0].until_us, Some(12 * SECOND));
+        cluster.taps[0].given_up_us / SECOND
+    };
+    assert_eq!(given_up_s(|_| {}), 30);
+    assert_eq!(given_up_s(|tap| tap.until_us = Some(20 * SECOND)), 20);
+    assert_eq!(given_up_s(|tap| (tap.until_us, tap.broken) = (Some(20 * SECOND), true)), 30);
+    assert_eq!(given_up_s(|tap| tap.feed = None), 12);
+}
+
+#[test]
 fn a_copy_of_an_admin_command_does_not_undo_a_later_one() {
     let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
     let node = cluster.member(NodeId(1)).spec.clone();

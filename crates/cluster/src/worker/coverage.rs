@@ -1,5 +1,6 @@
 //! Which capture time each tap has covered for one shard, and so how far the shard may go.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_conntrack::Stop;
@@ -155,11 +156,15 @@ impl Coverage {
             if let Some(left_us) = self.left_us(id, tap).filter(|us| (span.start..=span.end).contains(us)) {
                 on_gap(id, left_us - 1..left_us + 1);
             }
+            self.before_order(taps, id, &span).into_iter().for_each(|gap| on_gap(id, gap));
         }
+        let retired = (0..).zip(taps).filter(|(_, tap)| tap.retired);
+        let left_us: BTreeMap<_, _> =
+            retired.filter_map(|(id, tap)| Some((id, self.left_us(id, tap)?))).collect();
         let mut report = |id: TapId, gap: Range<u64>| {
             let tap = &taps[usize::from(id)];
-            let gap = gap.start.max(tap.from_us)
-                ..gap.end.min(to_us).min(tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX));
+            let end_us = left_us.get(&id).copied().or(tap.until_us.filter(|_| !tap.broken));
+            let gap = gap.start.max(tap.from_us)..gap.end.min(to_us).min(end_us.unwrap_or(u64::MAX));
             if !gap.is_empty() {
                 on_gap(id, gap);
             }
@@ -193,6 +198,21 @@ impl Coverage {
         for (id, _) in (0..).zip(taps).filter(|&(id, tap)| self.left_us(id, tap) > Some(self.passed_us)) {
             on_gap(id, end_us.saturating_sub(1)..end_us + 1);
         }
+    }
+
+    /// The part of `span` that this shard passes without a retired tap, though the order came later. Taps that were
+    /// declared since begin a new run, and do not miss it.
+    fn before_order(&self, taps: &[Tap], id: TapId, span: &Range<u64>) -> Option<Range<u64>> {
+        let tap = Some(&taps[usize::from(id)]).filter(|tap| tap.retired && tap.given_up_us > span.start)?;
+        let ran_beside = (0..).zip(taps).filter(|(_, other)| other.declared_version < tap.changed_version);
+        let others_until_us = ran_beside.map(|(id, other)| self.end_us(id, other)).max()?;
+        let from_us = span.start.max(tap.from_us).max(self.end_us(id, tap));
+        Some(from_us..span.end.min(tap.given_up_us).min(others_until_us)).filter(|gap| !gap.is_empty())
+    }
+
+    /// This shard counts none of the tap's slices from here on.
+    fn end_us(&self, id: TapId, tap: &Tap) -> u64 {
+        self.left_us(id, tap).or(tap.until_us).unwrap_or(u64::MAX)
     }
 
     /// Where this shard stops counting a retired tap, unless a gap began before that. It is after `until_us` if
@@ -338,6 +358,30 @@ mod tests {
         let mut gaps = gaps_in(&mut coverage, &retired, 0..4);
         coverage.end(&retired, 4 * SECOND, |tap, gap| gaps.push((tap, gap.end / SECOND)));
         assert_eq!(gaps, [(0, 4)]);
+    }
+
+    #[test]
+    fn a_retired_tap_is_missing_up_to_its_order_while_the_taps_beside_it_go_on() {
+        let gaps = |other: Tap| {
+            let retired =
+                Tap { given_up_us: 7 * SECOND, changed_version: 9, ..declared(0, Some(2 * SECOND)) };
+            let mut coverage = Coverage::new(vec![AckState::default(); 2], 0);
+            coverage.receive(0, 1, 0..4 * SECOND, &Spans::default());
+            coverage.receive(1, 1, 0..9 * SECOND, &Spans::default());
+            let gaps = gaps_in(&mut coverage, &[retired, other], 0..9).into_iter();
+            gaps.filter_map(|(tap, second)| (tap == 0).then_some(second)).collect::<Vec<_>>()
+        };
+        assert_eq!(gaps(declared(0, None)), [4, 5, 6, 7]);
+        assert_eq!(gaps(Tap { declared_version: 10, ..declared(2 * SECOND, None) }), [4], "a new run");
+    }
+
+    #[test]
+    fn a_gap_that_a_retired_tap_has_declared_counts_as_far_as_its_slices_do() {
+        let mut coverage = Coverage::new(vec![AckState::default()], 0);
+        let mut dropped = Spans::default();
+        dropped.insert(3 * SECOND..4 * SECOND);
+        coverage.receive(0, 1, 0..6 * SECOND, &dropped);
+        assert_eq!(gaps_in(&mut coverage, &[declared(0, Some(2 * SECOND))], 0..9), [(0, 4), (0, 6)]);
     }
 
     /// If it is the last to end, the shard never goes past that line.

@@ -46,7 +46,7 @@ pub(super) struct LagTracker {
     /// The present in capture time. It runs on by itself while no tap is heard.
     present: Option<Observation>,
     /// Whether `present` has been set by a watermark that came since the node woke.
-    is_present_fresh: bool,
+    pub is_present_fresh: bool,
     /// The progress of the slowest live tap, in ascending order.
     passes: VecDeque<Pass>,
     /// Whether a shard had gone further than this node had heard at the last review. Other nodes then hear a tap
@@ -54,7 +54,7 @@ pub(super) struct LagTracker {
     is_outrun: bool,
     /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
     /// what no tap has told. It includes the age of replayed traffic, and is committed with each shard.
-    least_lag_us: Option<u64>,
+    pub least_lag_us: Option<u64>,
 }
 
 /// A capture time, and when this node learnt of it.

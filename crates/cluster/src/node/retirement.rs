@@ -1,0 +1,58 @@
+//! What the leader checks of an order to retire a tap, and the date that it gives it.
+
+use crosstap_protocol::admin::Admin;
+use crosstap_timing::SECOND;
+
+use super::Node;
+
+/// Well above the default `max-lag`, so that only a stall or a long wait stands in the way of retiring a tap.
+const MAX_BACKLOG_US: u64 = 60 * SECOND;
+
+impl Node {
+    /// A retired tap is not waited for from the committed position on, whatever it still holds.
+    pub(super) fn backlog_at_risk(&self, admin: &Admin) -> Option<String> {
+        let (Admin::RetireTap(name), cluster) = (admin, &self.cx.cluster) else { return None };
+        let position_us = cluster.highest_position_us();
+        if position_us == 0 || !cluster.taps[usize::from(cluster.tap_named(name)?)].is_live() {
+            return None;
+        }
+        let live = cluster.taps.iter().enumerate().filter(|(_, tap)| tap.is_live());
+        let sent_us = live.filter_map(|(id, _)| self.lags.of(id).watermark_us()).max();
+        // If no tap is heard, they may all be capturing on. The clock keeps this out of the way of `reset-time`.
+        let present_us = self.lags.present_us(self.cx.now).min(self.clocks.time_us(self.cx.now));
+        let sent_us = sent_us.max(present_us)?;
+        let behind_us = sent_us.saturating_sub(position_us);
+        (behind_us > MAX_BACKLOG_US).then(|| {
+            format!(
+                "the cluster is {} s behind its taps, and records of that time would pass for whole without {name}; \
+                 let it catch up first, and if it waits for that tap, lower max-lag with `crosstap admin set`",
+                behind_us / SECOND
+            )
+        })
+    }
+
+    /// `admin` as it is to be proposed.
+    pub fn dated(&self, admin: Admin) -> Admin {
+        match (admin, self.capture_time_us()) {
+            (Admin::RetireTap(name), Some(at_us)) => Admin::RetireTapAt { name, at_us },
+            (admin, _) => admin,
+        }
+    }
+
+    /// How far the live taps may have captured, heard or not. It errs towards late, which only makes records partial.
+    fn capture_time_us(&self) -> Option<u64> {
+        let (cluster, now) = (&self.cx.cluster, self.cx.now);
+        let latest_us = self.clocks.latest_us(cluster, now);
+        let heard_us = self.lags.present_us(now).max(self.lags.front_us(cluster, latest_us));
+        // The present stands still while no node runs. The wall clock does not, and the shards keep their lag behind it.
+        let reports = cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
+        let lag_us = reports.filter_map(|report| report.least_lag_us).min();
+        let lag_us = lag_us.or((!self.lags.is_present_fresh).then_some(0));
+        let wall_us = self.clocks.deadline_time_us(now);
+        let clock_us = wall_us.zip(lag_us).map(|(wall_us, lag_us)| wall_us.saturating_sub(lag_us));
+        heard_us
+            .max(clock_us)
+            .min(latest_us)
+            .filter(|_| cluster.has_live_tap() || self.lags.present_us(now).is_some())
+    }
+}
