@@ -212,7 +212,6 @@ mod tests {
 
     /// See journal/bugs/late-count-after-a-stall.md.
     #[test]
-    #[should_panic(expected = "records that were on time count as late")]
     fn a_restart_of_all_nodes_just_after_a_give_up_moves_no_deadline() {
         let mut scenario = scenario(&[(Kind::TapStall, 20, 70), (Kind::PowerCut, 47, 14)]);
         scenario.tuning.max_lag_us = 24 * SECOND;

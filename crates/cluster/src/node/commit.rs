@@ -13,7 +13,7 @@ use crate::settings::Tuning;
 use crate::state::{
     ClusterState, Command, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit, ShardMode,
 };
-use crate::worker::{Cut, Job, Ration, ShardCut, WorkCounters};
+use crate::worker::{Cut, Dates, Job, Ration, ShardCut, WorkCounters};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
 use crosstap_timing::{RETRY_US, SteadyTime};
 
@@ -49,13 +49,13 @@ impl InFlight {
         id: CommitId,
         workers: usize,
         released: Vec<ShardId>,
-        least_lag_us: Option<u64>,
+        dates: Dates,
         ration: Option<Ration>,
     ) -> InFlight {
         let long_chains = long_chains(cx);
         for worker in 0..workers {
             let (release, long_chains) = (released.clone(), long_chains.clone());
-            let job = Job::Cut { commit: id, release, long_chains, least_lag_us, ration };
+            let job = Job::Cut { commit: id, release, long_chains, dates, ration };
             cx.emit(Output::ToWorker { worker, job });
         }
         InFlight {

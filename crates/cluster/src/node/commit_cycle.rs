@@ -21,8 +21,8 @@ impl Node {
         }
         let cx = &mut self.cx;
         match outcome {
-            Outcome::Loaded { shard, ack_states, wait, least_lag_us } => {
-                self.lags.inherit_least_lag(least_lag_us);
+            Outcome::Loaded { shard, ack_states, wait, dates } => {
+                self.lags.inherit(dates);
                 self.shards.handle_loaded(cx, shard, worker, ack_states);
                 self.unannounced.push(shard);
                 self.commit_timer.hurry(cx.now);
@@ -87,10 +87,10 @@ impl Node {
             let oldest_us =
                 cx.cluster.settings.schedule.silent_before_us(self.shards.committed_us().unwrap_or(0));
             let clocks = self.clocks.deadline_time_us(now).map(|wall_us| BothClocks { steady: now, wall_us });
-            let least_lag_us = clocks.and_then(|clocks| self.lags.renew_least_lag(oldest_us, clocks));
+            let dates = clocks.map(|clocks| self.lags.renew_dates(oldest_us, clocks)).unwrap_or_default();
             self.shards.release(&leaving);
             let ration = self.waits.ration();
-            self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving, least_lag_us, ration));
+            self.commit = Some(InFlight::start(cx, id, self.tuning.workers, leaving, dates, ration));
             self.commit_timer.handle_start(now);
         }
     }

@@ -11,7 +11,7 @@ use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
 use crosstap_slice::Slice;
 
-use super::{AckState, Ration, Wait, WaitReport, WorkCounters};
+use super::{AckState, Dates, Ration, Wait, WaitReport, WorkCounters};
 use crate::object::Object;
 use crate::state::{ShardMode, Tap};
 
@@ -44,7 +44,7 @@ pub enum Job {
         /// The first few of these that have changed are stored whole.
         long_chains: Vec<ShardId>,
         /// Goes into each delta, for the next owner to date the deadlines of the open records by.
-        least_lag_us: Option<u64>,
+        dates: Dates,
         /// Limits the analysis until the next cut.
         ration: Option<Ration>,
     },
@@ -75,7 +75,7 @@ pub enum Outcome {
         shard: ShardId,
         ack_states: Result<Vec<AckState>, String>,
         wait: Wait,
-        least_lag_us: Option<u64>,
+        dates: Dates,
     },
     Progress(Progress),
     /// A new tap or timeout starts in time that a shard has passed, so what is not committed must be done again.

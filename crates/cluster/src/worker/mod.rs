@@ -25,7 +25,7 @@ pub use ownership::is_sharded_under;
 pub use ration::Ration;
 use shard::Shard;
 use table_budget::TableBudget;
-pub use wait::{Wait, WaitReport};
+pub use wait::{Dates, Wait, WaitReport};
 
 use crate::object::Object;
 use crate::settings::Layout;
@@ -152,9 +152,9 @@ impl Worker {
                     }
                 }
             }
-            Job::Cut { commit, release, long_chains, least_lag_us, ration } => {
+            Job::Cut { commit, release, long_chains, dates, ration } => {
                 (self.ration, self.moved_from_us) = (ration, None);
-                self.shards.values_mut().for_each(|shard| shard.least_lag_us = least_lag_us);
+                self.shards.values_mut().for_each(|shard| shard.dates = dates);
                 self.cut(commit, &release, long_chains)
             }
             Job::Seal { commit, name, chunks } => {
@@ -176,10 +176,9 @@ impl Worker {
         if let Some(state) = self.loads.pop_front_if(|_| self.tables.oversized().is_none()) {
             if let Some(ack_states) = self.contain(state.shard, |worker| worker.load(&state)) {
                 self.report_loaded(state.shard);
-                let loaded =
-                    self.shards.get(&state.shard).map(|shard| (shard.wait.clone(), shard.least_lag_us));
-                let (wait, least_lag_us) = loaded.unwrap_or_default();
-                self.emit(Outcome::Loaded { shard: state.shard, ack_states, wait, least_lag_us });
+                let loaded = self.shards.get(&state.shard).map(|shard| (shard.wait.clone(), shard.dates));
+                let (wait, dates) = loaded.unwrap_or_default();
+                self.emit(Outcome::Loaded { shard: state.shard, ack_states, wait, dates });
             }
             return true;
         }

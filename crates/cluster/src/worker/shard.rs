@@ -13,7 +13,7 @@ use crosstap_slice::Slice;
 use super::counters::WorkCounters;
 use super::coverage::{AckState, Coverage, Reach, stop_of};
 use super::io::Progress;
-use super::wait::{Wait, WaitReport};
+use super::wait::{Dates, Wait, WaitReport};
 use crate::settings::Layout;
 use crate::state::{ShardMode, Tap, add_gaps};
 use crosstap_protocol::messages::Part;
@@ -21,6 +21,8 @@ use crosstap_protocol::messages::Part;
 /// A delta is this byte, the ack states, the wait and the least lag in postcard encoding, and the tracker's changes,
 /// which a frozen shard leaves out. Format 1 has no wait and no lag.
 const DELTA_FORMAT: u8 = 2;
+/// As that, with [`Dates::held_us`] after the least lag.
+const HELD_DELTA_FORMAT: u8 = 3;
 
 pub struct Shard {
     layout: Layout,
@@ -29,7 +31,7 @@ pub struct Shard {
     pub coverage: Coverage,
     pub wait: Wait,
     /// The node's, as of the last cut.
-    pub least_lag_us: Option<u64>,
+    pub dates: Dates,
     /// By the start of their step.
     queue: BTreeMap<u64, Step>,
     /// The step that `work` is analysing. After a panic its slices are kept for the operator.
@@ -63,16 +65,20 @@ impl Shard {
         mode: ShardMode,
     ) -> Result<Shard, String> {
         let (mut ack_states, mut changes) = (Vec::new(), Vec::new());
-        let (mut wait, mut least_lag_us) = (Wait::default(), None);
+        let (mut wait, mut dates) = (Wait::default(), Dates::default());
         for delta in deltas {
-            let Some((format @ 1..=DELTA_FORMAT, body)) = delta.split_first() else {
+            let Some((format @ 1..=HELD_DELTA_FORMAT, body)) = delta.split_first() else {
                 return Err("its state is in a format that this release does not know".into());
             };
             let mut rest;
             (ack_states, rest) = postcard::take_from_bytes(body).map_err(|error| error.to_string())?;
             if *format >= 2 {
-                ((wait, least_lag_us), rest) =
+                ((wait, dates.least_lag_us), rest) =
                     postcard::take_from_bytes(rest).map_err(|error| error.to_string())?;
+            }
+            dates.held_us = None;
+            if *format == HELD_DELTA_FORMAT {
+                (dates.held_us, rest) = postcard::take_from_bytes(rest).map_err(|error| error.to_string())?;
             }
             changes.push(rest);
         }
@@ -90,7 +96,7 @@ impl Shard {
             tracker,
             coverage: Coverage::new(ack_states, position_us),
             wait,
-            least_lag_us,
+            dates,
             queue: BTreeMap::new(),
             current: None,
             queued_bytes: 0,
@@ -258,9 +264,13 @@ impl Shard {
     pub fn take_delta(&mut self, is_whole: bool) -> (Bytes, Vec<AckState>) {
         let ack_states = self.coverage.ack_states(self.position_us);
         // After the end it has no open record, and the next feed may be a replay of another age.
-        let least_lag_us = self.least_lag_us.filter(|_| !self.ended);
-        let mut delta = postcard::to_extend(&(&ack_states, &self.wait, least_lag_us), vec![DELTA_FORMAT])
-            .expect("they have no unserialisable parts");
+        let Dates { least_lag_us, held_us } = if self.ended { Dates::default() } else { self.dates };
+        let head = (&ack_states, &self.wait, least_lag_us);
+        let delta = match held_us {
+            None => postcard::to_extend(&head, vec![DELTA_FORMAT]),
+            Some(_) => postcard::to_extend(&(head, held_us), vec![HELD_DELTA_FORMAT]),
+        };
+        let mut delta = delta.expect("they have no unserialisable parts");
         if is_whole {
             self.tracker.take_whole_delta(&mut delta);
         } else if self.mode != ShardMode::Frozen {
@@ -298,5 +308,27 @@ impl Output for Export<'_> {
     fn bare(&mut self, rows: &[Bare]) {
         self.counters.count_bare(rows);
         self.exporter.push_bare(rows);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::ClusterState;
+
+    fn load(delta: Bytes) -> Shard {
+        let ClusterState { layout, settings, .. } = ClusterState::sample(&[0]);
+        Shard::load(layout, settings.schedule, [0; 16], 0, &[delta], ShardMode::Frozen).unwrap()
+    }
+
+    #[test]
+    fn the_envelope_of_release_0_5_0_is_read_and_written_unless_a_batch_was_held() {
+        // No ack state, no wait, and a least lag of 9 us.
+        let released = Bytes::from_static(&[2, 0, 0, 0, 0, 0, 1, 9]);
+        let mut shard = load(released.clone());
+        assert_eq!(shard.take_delta(false).0, released);
+        shard.dates.held_us = Some((3, 70));
+        let Dates { least_lag_us, held_us } = load(shard.take_delta(false).0).dates;
+        assert_eq!((least_lag_us, held_us), (Some(9), Some((3, 70))));
     }
 }

@@ -68,7 +68,7 @@ fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
         commit: COMMIT,
         release: Vec::new(),
         long_chains: Vec::new(),
-        least_lag_us: None,
+        dates: Dates::default(),
         ration: None,
     });
     assert!(worker.work());

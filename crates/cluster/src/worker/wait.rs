@@ -22,6 +22,16 @@ pub struct WaitReport {
     pub busy_before_us: u64,
 }
 
+/// What a shard's next owner needs to date the deadlines of its open records, which no tap may be left to tell.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Dates {
+    /// The least by which the slowest tap has trailed the wall clock.
+    pub least_lag_us: Option<u64>,
+    /// If a wait has held any open batch up for much longer: where that batch starts, and when its deadline began, by
+    /// the wall clock. No later packet's began sooner.
+    pub held_us: Option<(u64, u64)>,
+}
+
 /// A wait from which a shard has not caught up yet. It is committed with the shard, so the next owner goes on with it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Wait {

@@ -9,7 +9,7 @@ mod holds;
 mod tests;
 mod transit;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use crosstap_packet::TapId;
@@ -17,11 +17,12 @@ use crosstap_packet::TapId;
 use super::deadlines::BothClocks;
 use crate::median;
 use crate::state::{ClusterState, Tap};
+use crate::worker::Dates;
 use crosstap_protocol::messages::{Heartbeat, LagReport};
 use crosstap_slice::Grid;
 use crosstap_timing::{
-    DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, LINK_TIMEOUT_US, PROMPT_CLOSE_US,
-    RECONNECT_US, RUN_ON_US, SECOND, SILENT_US, SteadyTime,
+    DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, LINK_TIMEOUT_US, LONG_WAIT_US,
+    PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US, SECOND, SILENT_US, SteadyTime,
 };
 use holds::Holds;
 use transit::Transit;
@@ -55,6 +56,8 @@ pub(super) struct LagTracker {
     /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
     /// what no tap has told. It includes the age of replayed traffic, and is committed with each shard.
     pub least_lag_us: Option<u64>,
+    /// The [held batches](Dates::held_us) that loaded shards were committed with.
+    held_us: BTreeSet<(u64, u64)>,
 }
 
 /// A capture time, and when this node learnt of it.
@@ -176,6 +179,7 @@ impl LagTracker {
             passes,
             is_outrun: false,
             least_lag_us: None,
+            held_us: BTreeSet::new(),
         }
     }
 
@@ -356,7 +360,10 @@ impl LagTracker {
         let usual_us =
             self.least_lag_us.map(|lag_us| now.wall_us.saturating_sub(lag_us.saturating_add(end_us - 1)));
         let heard_us = self.delay_since_us(self.pass_after(last_seen_us), end_us - 1, now.steady);
-        let guess_us = heard_us.max(usual_us.unwrap_or(0));
+        let held_until_us =
+            self.held_us.range(..=(last_seen_us, u64::MAX)).map(|&(_, start_us)| start_us).max();
+        let most_us = now.wall_us.saturating_sub(held_until_us.unwrap_or(0));
+        let guess_us = heard_us.max(usual_us.unwrap_or(0)).min(most_us);
         now.wall_us.saturating_sub(self.released_since_us(last_seen_us, guess_us, now.steady))
     }
 
@@ -368,22 +375,31 @@ impl LagTracker {
         ages_us.min().unwrap_or(guess_us)
     }
 
-    /// Brings the least lag up to date for a commit whose open records are from `oldest_us` on, and returns it.
-    pub fn renew_least_lag(&mut self, oldest_us: u64, now: BothClocks) -> Option<u64> {
+    /// Brings the dates up to date for a commit whose open records are from `oldest_us` on, and returns them.
+    pub fn renew_dates(&mut self, oldest_us: u64, now: BothClocks) -> Dates {
         let passed_us = self.passes.back().map_or(0, |pass| pass.observation.capture_us);
         let stride_us =
             (passed_us.saturating_sub(oldest_us) / LAG_SAMPLES + 1).next_multiple_of(self.step_us);
         let ends_us = std::iter::successors(Some(passed_us), |end_us| end_us.checked_sub(stride_us));
-        let lags_us = ends_us
+        let starts_us: Vec<_> = ends_us
             .take_while(|&end_us| end_us > oldest_us)
-            .map(|end_us| self.start_us(end_us - 1, now).saturating_sub(end_us - 1));
-        self.least_lag_us = lags_us.min().or(self.least_lag_us);
-        self.least_lag_us
+            .map(|end_us| (end_us - 1, self.start_us(end_us - 1, now)))
+            .collect();
+        let lag_us = |&(seen_us, start_us): &(u64, u64)| start_us.saturating_sub(seen_us.max(oldest_us));
+        self.least_lag_us = starts_us.iter().map(lag_us).min().or(self.least_lag_us);
+        let usual_us = self.least_lag_us.unwrap_or(0) + LONG_WAIT_US;
+        self.held_us.retain(|held_us| lag_us(held_us) > usual_us);
+        let grid = Grid::new(self.step_us);
+        let held_us = starts_us.iter().filter(|batch| lag_us(batch) > usual_us);
+        let held_us = held_us.map(|&(seen_us, start_us)| (grid.floor(seen_us), start_us));
+        let held_us = held_us.chain(self.held_us.iter().copied()).max_by_key(lag_us);
+        Dates { least_lag_us: self.least_lag_us, held_us }
     }
 
-    /// Takes in the least lag that a loaded shard was committed with.
-    pub fn inherit_least_lag(&mut self, lag_us: Option<u64>) {
-        self.least_lag_us = self.least_lag_us.into_iter().chain(lag_us).min();
+    /// Takes in the dates that a loaded shard was committed with.
+    pub fn inherit(&mut self, dates: Dates) {
+        self.least_lag_us = self.least_lag_us.into_iter().chain(dates.least_lag_us).min();
+        self.held_us.extend(dates.held_us);
     }
 
     /// When a punctual tap's watermark passes a packet: at the end of its batch.
@@ -425,6 +441,7 @@ impl LagTracker {
             self.taps.iter().any(|lag| lag.watermark.is_some_and(|own| own.at >= self.awake_since));
         // The next live feed may be a replay of another age.
         self.least_lag_us = self.least_lag_us.filter(|_| self.present.is_some());
+        self.held_us.retain(|_| self.present.is_some());
         self.note_pass(cluster, highest_us, now);
         open.into_iter().filter_map(|id| self.report(&cluster.taps[id], id, highest_us, now)).collect()
     }

@@ -397,7 +397,7 @@ fn early_after_restart_ms(lag_us: fn(u64) -> u64, seen_s: u64) -> i64 {
         let mut lags = LagTracker::new(MAX_LAG_US);
         lags.wake(clocks(from_s * SECOND).steady);
         lags.sync(&cluster, clocks(from_s * SECOND).steady);
-        lags.inherit_least_lag(least_lag_us);
+        lags.inherit(Dates { least_lag_us, held_us: None });
         for now_us in (from_s * SECOND..until_s * SECOND).step_by(HEARTBEAT_US as usize) {
             let ends_us = (0..now_us).step_by(DEFAULT_BATCH_US as usize);
             let sent = ends_us.filter(|&end_us| sent_us(end_us) <= now_us);
@@ -412,7 +412,7 @@ fn early_after_restart_ms(lag_us: fn(u64) -> u64, seen_s: u64) -> i64 {
         }
         lags
     };
-    let least_lag_us = run(1, 20, None).renew_least_lag(OFFSET_US + 2 * SECOND, clocks(20 * SECOND));
+    let least_lag_us = run(1, 20, None).renew_dates(OFFSET_US + 2 * SECOND, clocks(20 * SECOND)).least_lag_us;
     let start_us = run(34, 40, least_lag_us).start_us(OFFSET_US + seen_s * SECOND, clocks(40 * SECOND));
     let true_us = OFFSET_US + sent_us((seen_s * SECOND + 1).next_multiple_of(DEFAULT_BATCH_US));
     (true_us as i64 - start_us as i64) / MILLISECOND as i64
@@ -489,7 +489,7 @@ fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restar
 fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_not() {
     let mut node = Listener::new();
     let stand_us = node.present_us();
-    node.lags.inherit_least_lag(Some(0));
+    node.lags.inherit(Dates { least_lag_us: Some(0), held_us: None });
     node.listen(31, None);
     for _ in 0..5 {
         node.give_up();
