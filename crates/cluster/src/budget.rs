@@ -113,6 +113,22 @@ impl Tuning {
         self.queue_bytes() + 4 * self.commit_bytes()
     }
 
+    /// Each shard's share of the tables. Any shard may have to be loaded whole by the `smallest` node, so it gets no
+    /// more than it would there, or than that node can spare.
+    pub(crate) fn shard_bytes(
+        &self,
+        smallest: Option<Tuning>,
+        cluster: &ClusterState,
+        owned_shards: usize,
+        step_bytes: u64,
+    ) -> u64 {
+        let share = |tuning: &Tuning| {
+            tuning.table_bytes(cluster, owned_shards, step_bytes) / owned_shards.max(1) as u64
+        };
+        share(self)
+            .min(smallest.map_or(u64::MAX, |smallest| share(&smallest).max(smallest.commit_bytes() / 2)))
+    }
+
     /// The memory for connection tables: what slices and commits leave. Four things can outgrow their
     /// reserves as the cluster runs, and take the excess from here: a step of `step_bytes`, many taps, long chains of deltas, and a
     /// shard that is larger than two commits, since it is loaded whole.
@@ -203,14 +219,13 @@ mod tests {
         assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [326, 295, 306]);
     }
 
-    /// An open bug: see journal/bugs/small-node-among-large.md.
+    /// See journal/bugs/small-node-among-large.md.
     #[test]
-    #[should_panic(expected = "a large node's shard does not fit")]
     fn a_small_node_has_room_for_a_shard_of_a_large_one() {
         let [small, large] =
             [96, 768].map(|mib| Tuning::with_usable_bytes(usable_bytes(mib * MIB, 12, 4, 2).unwrap()));
         // It is one of four, and its deltas take half as much as its table may.
-        let shard_bytes = large.table_bytes(&cluster_with_chain(0, 0), 4, 0) / 4 / 2;
+        let shard_bytes = large.shard_bytes(Some(small), &cluster_with_chain(0, 0), 4, 0) / 2;
         let table_bytes = small.table_bytes(&cluster_with_chain(1, shard_bytes), 6, 0);
         assert!(table_bytes + shard_bytes <= small.usable_bytes, "a large node's shard does not fit");
     }

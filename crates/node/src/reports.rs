@@ -1,4 +1,5 @@
-//! The `Control` service: every node's reports, sent one way to each voter, and to all nodes if shards may have stopped.
+//! The `Control` service: every node's reports, sent one way to each voter, and to all nodes if shards may have stopped or
+//! budgets differ.
 
 use std::collections::HashMap;
 use std::io;
@@ -48,6 +49,7 @@ impl Reporter {
         // Every node's health goes by this. In an idle cluster, only the holders' reports show that a shard is lost.
         let is_for_all = !report.unreadable_shards.is_empty()
             || !report.undecodable_shards.is_empty()
+            || report.least_usable_bytes.is_some()
             || cluster.is_idle();
         let voters = cluster
             .nodes()

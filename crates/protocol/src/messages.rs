@@ -234,6 +234,10 @@ pub struct Report {
     pub committing: Option<CommitId>,
     pub load: Load,
     pub clock: Option<ClockSample>,
+    /// The part of its memory budget that is left for tables, slices and commits.
+    pub usable_bytes: u64,
+    /// The least of those, if it leads and another node has much more. Such a report goes to all nodes.
+    pub least_usable_bytes: Option<u64>,
 }
 
 /// A node's word on the copies that the cluster state expects on its disk. It has all that are not named here: those

@@ -23,6 +23,7 @@ mod retirement;
 mod scrub;
 mod sessions;
 mod shards;
+mod smallest;
 mod status;
 mod succession;
 mod taps;
@@ -90,6 +91,7 @@ pub struct Node {
     failures: Failures,
     slow_disks: SlowDisks,
     shards: Shards,
+    smallest: smallest::SmallestNode,
     sessions: TapSessions,
     lags: LagTracker,
     waits: Waits,
@@ -135,6 +137,7 @@ impl Node {
             failures: Failures::default(),
             slow_disks: SlowDisks::new(),
             shards: Shards::new(tuning),
+            smallest: Default::default(),
             sessions: TapSessions::default(),
             lags: LagTracker::new(tuning.max_lag_us),
             waits: Waits::default(),
@@ -213,6 +216,7 @@ impl Node {
             }
             Input::Report { from, report } => {
                 self.arrivals.note(from, now);
+                self.smallest.handle_report(&report, now);
                 self.clocks.handle_node(from, report.clock, now);
                 self.controller.handle_report(from, report, now)
             }
@@ -266,6 +270,7 @@ impl Node {
             self.next_report = now + HEARTBEAT_US;
             self.copies.collect_garbage(cx);
             self.report();
+            self.fit_smallest_node();
             self.review_outcomes();
             self.send_credit();
         }

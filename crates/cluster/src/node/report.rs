@@ -1,5 +1,6 @@
 //! What this node tells the voters about itself and the taps.
 
+use super::smallest::least_usable_bytes;
 use super::{Node, Output};
 use crosstap_protocol::messages::{Load, Report, ToTap};
 
@@ -25,6 +26,11 @@ impl Node {
                 .for_each(|lag| (lag.give_up_us, lag.hung_up) = (0, false));
         }
         let reaches_us = self.lags.typical_watermark_us(&cx.cluster).zip(self.lags.passed_us());
+        let heard = cx
+            .cluster
+            .nodes()
+            .filter_map(|(node, member)| Some((member, self.controller.fresh_report(node, now)?)));
+        let least_usable_bytes = least_usable_bytes(heard).filter(|_| self.leader == Some(cx.me));
         let report = Report {
             process: self.process,
             epoch: self.epoch,
@@ -43,7 +49,10 @@ impl Node {
             committing: self.commit.as_ref().map(|commit| commit.id),
             load,
             clock,
+            usable_bytes: self.tuning.usable_bytes,
+            least_usable_bytes,
         };
+        self.smallest.handle_report(&report, now);
         let returned_taps = self.lags.returned_taps(&cx.cluster, now);
         self.arrivals.note(cx.me, now);
         self.controller.handle_report(cx.me, report.clone(), now);

@@ -18,6 +18,8 @@ use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 
 pub(super) struct Shards {
     tuning: Tuning,
+    /// That of a node with much less memory, if there is one.
+    pub smallest: Option<Tuning>,
     owned: BTreeMap<ShardId, Owned>,
     /// The next three follow from `owned`. They are needed for each shard that is loaded, so they are kept at hand.
     /// This one says how many shards each worker has.
@@ -71,6 +73,7 @@ impl Shards {
     pub fn new(tuning: Tuning) -> Shards {
         Shards {
             tuning,
+            smallest: None,
             owned: BTreeMap::new(),
             counts: vec![0; tuning.workers],
             positions: BTreeMap::new(),
@@ -114,9 +117,9 @@ impl Shards {
 
     fn share_memory(&mut self, cx: &mut Context) {
         self.next_budget = cx.now + HEARTBEAT_US;
-        let count = self.owned.len();
-        let table_bytes = self.tuning.table_bytes(&cx.cluster, count, self.step_sizes.largest_bytes());
-        let shard_bytes = (table_bytes / count.max(1) as u64) as usize;
+        let step_bytes = self.step_sizes.largest_bytes();
+        let shard_bytes =
+            self.tuning.shard_bytes(self.smallest, &cx.cluster, self.owned.len(), step_bytes) as usize;
         if self.shard_bytes.replace(shard_bytes) != Some(shard_bytes) {
             for worker in 0..self.tuning.workers {
                 cx.emit(Output::ToWorker { worker, job: Job::Budget { shard_bytes } });

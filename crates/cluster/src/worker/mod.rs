@@ -51,6 +51,8 @@ pub struct Worker {
     hash_key: [u8; 16],
     /// Analysis pauses when changes and records that wait for a cut take this much.
     output_budget_bytes: usize,
+    /// Or this much, which a smaller node has room for.
+    output_limit_bytes: usize,
     /// Oversized shards evict before any more are loaded, since a node that takes shards over has no other room for them.
     tables: TableBudget,
     boot_nonce: u64,
@@ -91,6 +93,7 @@ impl Worker {
             schedule: cluster.settings.schedule.clone(),
             hash_key,
             output_budget_bytes,
+            output_limit_bytes: usize::MAX,
             tables: TableBudget::new(usize::MAX, []),
             boot_nonce: 0,
             taps: Arc::default(),
@@ -132,6 +135,10 @@ impl Worker {
             Job::Budget { shard_bytes } => {
                 let sizes = self.shards.iter().map(|(&id, shard)| (id, shard.tracker.memory_bytes()));
                 self.tables = TableBudget::new(shard_bytes, sizes);
+            }
+            Job::OutputLimit(bytes) => {
+                self.output_limit_bytes = bytes.unwrap_or(usize::MAX);
+                self.report_progress();
             }
             Job::Wait(report) => {
                 // Those that the last report did not reach are popped first.
@@ -263,7 +270,7 @@ impl Worker {
             || self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES);
         self.minutes.len() >= MINUTES_PER_CUT
             || (self.counters.totals.packets + self.counters.totals.records > 0
-                && output_bytes() >= self.output_budget_bytes)
+                && output_bytes() >= self.output_budget_bytes.min(self.output_limit_bytes))
     }
 
     /// Whether the next step has to wait for a cut. None would come for a worker with nothing to commit.

@@ -1,0 +1,58 @@
+//! Keeps commits and shards to sizes that the node with the least memory can take, since it receives them whole.
+
+use crosstap_protocol::messages::Report;
+use crosstap_protocol::status::Membership;
+use crosstap_timing::{SECOND, SteadyTime};
+
+use super::{Node, Output};
+use crate::settings::Tuning;
+use crate::state::Member;
+use crate::worker::Job;
+
+/// The leader's word outlasts an election, after which commits are at their largest.
+const MEMORY_US: u64 = 30 * SECOND;
+
+#[derive(Default)]
+pub(super) struct SmallestNode {
+    /// Its usable memory, and when the leader last named that.
+    named: Option<(u64, SteadyTime)>,
+    /// What the workers were last told.
+    limit_bytes: Option<usize>,
+}
+
+/// Of the nodes that take copies, unless all are much alike.
+pub(super) fn least_usable_bytes<'a>(heard: impl Iterator<Item = (&'a Member, &'a Report)>) -> Option<u64> {
+    let (mut least_bytes, mut most_bytes) = (u64::MAX, 0);
+    for (member, report) in heard {
+        most_bytes = most_bytes.max(report.usable_bytes);
+        if member.membership == Membership::Active {
+            least_bytes = least_bytes.min(report.usable_bytes);
+        }
+    }
+    (least_bytes < most_bytes - most_bytes / 8).then_some(least_bytes)
+}
+
+impl SmallestNode {
+    pub fn handle_report(&mut self, report: &Report, now: SteadyTime) {
+        self.named = report.least_usable_bytes.map(|bytes| (bytes, now)).or(self.named);
+    }
+
+    fn tuning(&self, own: Tuning, now: SteadyTime) -> Option<Tuning> {
+        let (usable_bytes, _) =
+            self.named.filter(|&(bytes, at)| bytes < own.usable_bytes && now < at + MEMORY_US)?;
+        Some(Tuning { usable_bytes, ..own })
+    }
+}
+
+impl Node {
+    pub(super) fn fit_smallest_node(&mut self) {
+        let smallest = self.smallest.tuning(self.tuning, self.cx.now);
+        self.shards.smallest = smallest;
+        let limit_bytes = smallest.map(|smallest| smallest.commit_bytes() as usize / self.tuning.workers);
+        if std::mem::replace(&mut self.smallest.limit_bytes, limit_bytes) != limit_bytes {
+            for worker in 0..self.tuning.workers {
+                self.cx.emit(Output::ToWorker { worker, job: Job::OutputLimit(limit_bytes) });
+            }
+        }
+    }
+}
