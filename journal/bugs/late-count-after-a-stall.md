@@ -36,13 +36,13 @@ A node whose clock was wrong cut the batches back with the watermark, and so los
 **Cost.** The heartbeat changed; nothing that is stored did. A tap and each node keep up to 256 entries of 32 bytes for that tap, and merge the most alike beyond that.
 With a long `max-lag`, a cut of over 30 s now shows the late records that it always caused. So do agents that capture for long before their cluster first starts.
 
-**What is still a guess,** since nobody is left who knows. A node that has restarted dates by the least lag what a dead agent had sealed and a give-up that it did not see.
+**What is still a guess,** since nobody is left who knows. A node that has restarted dates by the least lag what a dead agent had sealed and a give-up that it did not see, within the bound below.
 It also leaves out an earlier backlog on a narrow link. These err towards late.
 
-**Still open for that reason.** `a_restart_of_all_nodes_just_after_a_give_up_moves_no_deadline` counts 117 late records where there is none, and is expected to fail. What is stored cannot tell:
-a tap that stalled and one that was killed at the same moment leave the same refused span and the same last give-up, yet their first give-ups were 21 s apart.
-The deltas of the wait itself are gone once the shard has caught up. A cure is to commit one more point with each shard, the open time whose deadline began latest after it, and that start.
-It would change the deltas' format for a figure that only `status` shows, so it was not made.
+**A restart just after a give-up** counted 117 late records where there was none. A tap that stalled and one that was killed at the same moment left the same stored state, yet their first
+give-ups were 21 s apart. So a shard's delta now also has the open batch whose deadline began latest after it, and that start, if a wait held it up. No later packet's deadline is guessed to
+have begun sooner. Only such deltas have the new envelope 3, for some 18 s after a wait; the others are as in 0.5.0, which cannot read the new one.
+The test is `a_restart_of_all_nodes_just_after_a_give_up_moves_no_deadline`, which passes with only its mark removed. One batch is kept, so of two waits within an idle timeout the lesser can still err towards late.
 
 **Tests.** In `node/lag/tests.rs`, `a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes` and those around it. In the simulator, `a_deadline_runs_while_a_capturing_tap_is_cut_off`
 and `a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline`. Random seeds now hold the count to the batch's end through cuts too. They date nothing before the last of the first agents has started, since no watermark passes before that (seed 5,000,014).

@@ -13,3 +13,6 @@ is higher than today's still reads as a gain; samples do not name their run.
 
 **Tests.** `totals_of_two_runs_at_one_time_are_not_added_over_and_over`. `a_lone_sample_from_before_a_reset_of_the_time_is_no_gain` is expected to
 fail: its samples are also those of an agent that drops packets and restarts, so only a new format of the summaries could tell them apart.
+
+**Nothing is left to try in this format.** The gaps' total belongs to the cluster and outlasts a reset, so a sample with a lower one is from the earlier run. But a reset need not
+raise that total, and in the test it does not. A column for the run would not help the samples that are stored already.

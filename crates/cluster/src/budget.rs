@@ -126,7 +126,7 @@ impl Tuning {
             tuning.table_bytes(cluster, owned_shards, step_bytes) / owned_shards.max(1) as u64
         };
         share(self)
-            .min(smallest.map_or(u64::MAX, |smallest| share(&smallest).max(smallest.commit_bytes() / 2)))
+            .min(smallest.map_or(u64::MAX, |smallest| share(&smallest).max(smallest.usable_bytes / 16)))
     }
 
     /// The memory for connection tables: what slices and commits leave. Four things can outgrow their

@@ -343,7 +343,7 @@ fn a_tap_is_not_retired_as_of_a_time_long_past() {
         let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
         leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO)
     };
-    assert!(refusal(600 * SECOND).is_some_and(|reason| reason.contains("would pass for whole")));
+    assert!(refusal(600 * SECOND).is_some_and(|reason| reason.contains("through that time without")));
     assert_eq!(refusal(DEFAULT_MAX_LAG_US), None);
 }
 

@@ -296,7 +296,7 @@ fn a_tap_is_not_retired_while_the_cluster_trails_it_by_over_a_minute() {
         status.taps[0].watermark_us > Some(status.committed_us + 62_000_000)
     };
     rig.cluster.wait_for("wait for b", 2 * LIMIT, trails).unwrap();
-    fail_with(&mut rig.command("admin retire-tap a"), "would pass for whole without a");
+    fail_with(&mut rig.command("admin retire-tap a"), "would go through that time without a");
 }
 
 #[test]

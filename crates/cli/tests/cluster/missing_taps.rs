@@ -6,7 +6,9 @@ use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use crosstap_agent::wall_us;
+use crosstap_config::Config;
 use crosstap_protocol::status::{Status, TapState};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::*;
@@ -87,4 +89,28 @@ fn a_stopped_tap_needs_no_retiring_and_a_retired_one_is_still_named() {
     });
     succeed(&mut rig.command("admin retire-tap b"));
     wait_for_row("asymmetry --by total", &|row| row["retired_taps"] == json!(["b"]));
+}
+
+#[test]
+fn a_stalled_tap_has_a_gap_up_to_the_order_that_retires_it() {
+    let [batch, max_lag] = [250, 600_000].map(Duration::from_millis);
+    let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
+    let rig = &mut Rig::with_settings(1, &["a", "b"], settings);
+    let [_a, (mut b, _pipe)] = ["a", "b"].map(|name| {
+        let mut tap =
+            Job::start(rig.command(&format!("tap --name {name} --live --read -")).stdin(Stdio::piped()));
+        let mut pipe = tap.process.take_stdin().unwrap();
+        pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+        (tap, pipe)
+    });
+    let is_fed = |status: &Status| status.committed_us > 0 && status.taps[1].watermark_us.is_some();
+    rig.cluster.wait_for("commit", LIMIT, is_fed).unwrap();
+    b.process.signal(Signal::STOP).unwrap();
+    let trails =
+        |status: &Status| status.taps[1].state == TapState::Silent && status.taps[1].lag_us > Some(4_000_000);
+    let before_us = rig.cluster.wait_for("wait for b", LIMIT, trails).unwrap().taps[1].gap_us;
+    succeed(&mut rig.command("admin retire-tap b"));
+    rig.cluster
+        .wait_for("book the gap", LIMIT, |status| status.taps[1].gap_us > before_us + 3_000_000)
+        .unwrap();
 }

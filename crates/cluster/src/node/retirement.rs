@@ -24,7 +24,7 @@ impl Node {
         let behind_us = sent_us.saturating_sub(position_us);
         (behind_us > MAX_BACKLOG_US).then(|| {
             format!(
-                "the cluster is {} s behind its taps, and records of that time would pass for whole without {name}; \
+                "the cluster is {} s behind its taps, and would go through that time without {name}; \
                  let it catch up first, and if it waits for that tap, lower max-lag with `crosstap admin set`",
                 behind_us / SECOND
             )

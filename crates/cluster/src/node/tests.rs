@@ -3,7 +3,7 @@
 use crosstap_conntrack::Due;
 use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId};
-use crosstap_protocol::messages::{Heartbeat, Hello, ToNode};
+use crosstap_protocol::messages::{Heartbeat, Hello, Report, ToNode};
 use crosstap_protocol::seals::Seal;
 use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, SECOND};
 
@@ -144,4 +144,30 @@ fn a_stall_brings_nothing_due_at_a_node_that_started_in_it() {
     let seen_us = stand_us + 10 * SECOND;
     assert!(node.lags.delay_us(seen_us, node.now()) > 30 * SECOND, "by what it has witnessed, that is due");
     assert!(due(&mut node).bookings_before_us <= seen_us);
+}
+
+#[test]
+fn workers_fit_the_smallest_node_for_a_while_after_the_leader_has_named_it() {
+    let mut node = start(ClusterState::sample(&[0, 0]));
+    let report = |least_usable_bytes| Input::Report {
+        from: NodeId(1),
+        report: Report { usable_bytes: 40 << 20, least_usable_bytes, ..Report::default() },
+    };
+    // The workers' new limit, and what the node tells the others.
+    let after = |node: &mut Node, ms: u64, input| {
+        [input, Input::Tick]
+            .into_iter()
+            .for_each(|input| node.handle(SteadyTime::from_micros(ms * 1000), input));
+        outputs(node).fold((None, None), |(limit, named), output| match output {
+            Output::ToWorker { job: Job::OutputLimit(bytes), .. } => (Some(bytes), named),
+            Output::Report(report) => (limit, report.least_usable_bytes),
+            _ => (limit, named),
+        })
+    };
+    assert_eq!(after(&mut node, 0, report(None)), (None, None));
+    assert_eq!(after(&mut node, 500, report(Some(40 << 20))), (Some(Some(2 << 20)), None));
+    assert_eq!(after(&mut node, 20_000, Input::Tick), (None, None));
+    assert!(node.shards.smallest.is_some());
+    assert_eq!(after(&mut node, 40_000, Input::Leader(Some(NodeId(0)))), (Some(None), None));
+    assert_eq!(after(&mut node, 40_500, report(None)), (Some(Some(2 << 20)), Some(40 << 20)));
 }
