@@ -28,5 +28,5 @@ may be the last. Only an answer before each write would close this, and a cluste
 cached can end it then, as at a start. A mount that is swapped under running nodes within 5 s goes unnoticed, now also by a node that was fenced meanwhile. The wire changes.
 
 **Tests.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails without a new mark. `a_node_that_returns_before_it_is_fenced_…` was an expected failure, and passes unchanged.
-The others are in `crates/node/src/sink/review_tests.rs`.
-The first question about a new mark is given twice the time of its write. `a_node_whose_mark_was_slow_to_write_…` there was seen to fail if that time is not passed on. Three of them fail if the old behaviour is put back, and two guard against a review that is too strict or too lax.
+The others are in `crates/node/src/sink/review_tests.rs`. Three of them fail if the old behaviour is put back, and two guard against a review that is too strict or too lax.
+The first question about a new mark is given twice the time of its write. `a_node_whose_mark_was_slow_to_write_…` was seen to fail if that time is not passed on.
