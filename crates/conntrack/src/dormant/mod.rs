@@ -55,6 +55,8 @@ pub(crate) struct Recall {
     pub is_in_doubt: bool,
     /// It may belong to one that was dropped because the key was full.
     pub may_be_dropped: bool,
+    /// It passed over a newer one that knows less than it would have without an eviction.
+    pub has_evicted_rival: bool,
     /// It may belong to one that has [left a trace](TrackerState::leave_trace), and shares this exposure with it.
     pub exposed_since_us: Option<u64>,
 }
@@ -192,6 +194,14 @@ impl TrackerState {
     ) {
         let is_end_in_doubt =
             own_ending == Ending::Reset || record.partial_reasons.contains(PartialReason::Ambiguous);
+        if own_ending == Ending::Reset
+            && record.partial_reasons.contains(PartialReason::AfterEviction)
+            && self.dormant.evicted_seen_us.end > self.timeouts.forgotten_before_us(record.last_seen_us)
+            && entry.conn.read(&self.rules, Connection::may_retry_handshake)
+        {
+            // Its SYN-ACK may have been an evicted connection's, which would go on and take the next one.
+            self.note_evicted_attempt(hash, record.last_seen_us);
+        }
         let near_end = self.silent_before_us(record.last_seen_us)..window.end;
         if is_end_in_doubt
             && !entry.conn.is_half_open()
@@ -271,14 +281,17 @@ impl TrackerState {
                 && if kind == ATTEMPTS { silence_us <= MAX_RETRY_SILENCE_US } else { !is_syn(segment) }
         });
         known.sort_unstable_by_key(|(entry, ..)| entry.age_order());
-        let (mut may_be_dropped, mut is_in_doubt) = (false, false);
+        let (mut may_be_dropped, mut is_in_doubt, mut follows_marked) = (false, false, false);
         let mut exposed_since_us = None;
         let found = known.into_iter().rev().find_map(|(entry, kind, slot)| {
             may_be_dropped |= entry.is_tombstone();
             if entry.is_trace() && !is_of_handshake(segment) {
                 exposed_since_us = exposed_since_us.into_iter().chain([entry.exposed_since_us()]).min();
             }
-            let piece = entry.connection().resume(tap, segment, &self.rules, &mut is_in_doubt)?;
+            let Some(piece) = entry.connection().resume(tap, segment, &self.rules, &mut is_in_doubt) else {
+                follows_marked |= entry.connection().reasons().contains(PartialReason::AfterEviction);
+                return None;
+            };
             Some((Full { exposed_since_us: entry.exposed_since_us(), ..Full::new(piece) }, kind, slot))
         });
         let resumed = found.map(|(piece, kind, slot)| {
@@ -286,7 +299,8 @@ impl TrackerState {
             self.outages.note_exposure(piece.exposed_since_us);
             Box::new(piece)
         });
-        Recall { resumed, is_in_doubt, may_be_dropped, exposed_since_us }
+        let has_evicted_rival = follows_marked && resumed.is_some();
+        Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since_us }
     }
 
     /// A later piece's counts also depend on the taps that saw only the pieces before it.

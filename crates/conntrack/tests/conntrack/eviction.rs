@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use crosstap_packet::Packet;
+use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use rand::prelude::*;
 
@@ -150,6 +150,58 @@ fn a_later_record_of_an_evicted_connection_says_so_also_after_a_failover() {
             evicted.iter().any(|earlier| [record.client, record.server].contains(&earlier.client));
         assert_eq!(record.partial_reasons.contains(PartialReason::AfterEviction), was_evicted);
     }
+}
+
+/// Segments on one key: when in ms, who sends, the flags, and the sequence and acknowledgement numbers. The first is
+/// evicted.
+fn assert_whole_records_are_right_after_evicting(segments: &[(u64, Side, Flags, u32, u32)]) {
+    let packets = Vec::from_iter(segments.iter().map(|&(at_ms, sender, flags, seq, ack)| {
+        let mut packet = Endpoints::new(1, 7).send(START_US + at_ms * MS, sender, flags, 0);
+        (packet.segment.seq, packet.segment.ack) = (seq, ack);
+        packet
+    }));
+    let [complete, records] = [usize::MAX, 0].map(|budget_bytes| {
+        let mut shard = Shard::with_rules(DEFAULTS);
+        shard.feed(&at_one_tap([packets[0]]));
+        // Not even an empty tracker keeps to this budget.
+        shard.tracker.set_budget(budget_bytes);
+        shard.advance(START_US + SECOND);
+        shard.tracker.set_budget(usize::MAX);
+        shard.feed(&at_one_tap(packets[1..].to_vec()));
+        shard.finish(START_US + 200 * SECOND)
+    });
+    assert!(is_evicted(&records[0]));
+    for record in records.iter().filter(|record| record.partial_reasons.is_empty()) {
+        assert!(complete.contains(record), "a whole record is wrong: {record:?}");
+    }
+}
+
+/// The last segment fits both connections. The evicted one would have got it, as the one that was seen last.
+#[test]
+fn a_connection_that_resumes_in_place_of_an_evicted_ones_later_piece_says_so() {
+    assert_whole_records_are_right_after_evicting(&[
+        (0, Side::High, Flags::ACK, 90_000, 6000),
+        (30_000, Side::Low, Flags::SYN, 999, 0),
+        (30_010, Side::High, Flags::SYN | Flags::ACK, 89_999, 1000),
+        (30_020, Side::Low, Flags::ACK, 1000, 90_000),
+        (60_000, Side::Low, Flags::ACK, 6000, 87_000),
+        (90_000, Side::Low, Flags::ACK, 1000, 90_000),
+    ]);
+}
+
+#[test]
+fn a_syn_ack_that_would_have_resumed_an_evicted_connection_says_so() {
+    let syn_ack = |at_ms| (at_ms, Side::High, Flags::SYN | Flags::ACK, 89_999, 1000);
+    assert_whole_records_are_right_after_evicting(&[
+        (0, Side::Low, Flags::ACK, 1300, 90_000),
+        syn_ack(80_000),
+        (80_010, Side::High, Flags::RST, 90_100, 0),
+        (80_011, Side::Low, Flags::ACK, 1300, 90_300),
+        (80_012, Side::Low, Flags::ACK, 1400, 90_000),
+        syn_ack(86_000),
+        (86_000, Side::Low, Flags::ACK, 1100, 90_200),
+        syn_ack(108_000),
+    ]);
 }
 
 /// 20,000 SYNs a second for five seconds, beside 100 real connections a second.

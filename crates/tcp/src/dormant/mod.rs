@@ -57,6 +57,13 @@ impl DormantState<'_> {
         Some(piece)
     }
 
+    /// Why its last piece was partial, apart from outages.
+    pub fn reasons(self) -> PartialReasons {
+        let origin =
+            Origin::get_before(self.last_seen_us, &mut Reader { bytes: self.bytes, version: self.version });
+        origin.map_or_else(PartialReasons::default, |origin| origin.reasons)
+    }
+
     /// As [`Connection::may_retry_handshake`]. True if it cannot be read.
     pub fn may_retry_handshake(self) -> bool {
         self.wake(self.last_seen_us, Detail::Numbers).is_none_or(|woken| woken.may_retry_handshake())
