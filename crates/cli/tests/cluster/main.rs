@@ -18,6 +18,7 @@ mod monitoring;
 mod moved_sink;
 mod names;
 mod privacy;
+mod refeeds;
 mod retired_key;
 mod settings;
 mod silences;
