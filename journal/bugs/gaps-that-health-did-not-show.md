@@ -1,6 +1,6 @@
 # `/health/data` passed while a live tap had one gap after another
 
-**Found by** an independent tester of the operator's tools.
+**Found by** an independent tester of the operator's tools, and by one of the clients, with a pulled cable on a light link.
 
 **How it showed.** An agent was killed and restarted every 2.5 s. All 609 records were partial, but `/health/data` gave 200 in 75 of 75 polls, and no
 alert fired. So it was with frames that the snap length had cut.
@@ -13,4 +13,4 @@ alert fired. So it was with frames that the snap length had cut.
 **Cost.** After any gap of a live tap, the page gives 503 until 10 s after that gap's last commit.
 
 **Tests.** `a_live_taps_gaps_show_but_not_the_time_before_its_start_or_a_recordings` fails when the fix is taken out, and `alerts-test.yml` has the
-alert. The tester's scripts now get 503 in every poll, and 200 in every poll without the kills.
+alert. The testers' scripts now get 503 in every poll, and 200 in every poll without the kills.

@@ -269,8 +269,7 @@ impl Worker {
         let output_bytes =
             || self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES);
         self.minutes.len() >= MINUTES_PER_CUT
-            || (self.counters.totals.packets + self.counters.totals.records > 0
-                && output_bytes() >= self.output_budget_bytes.min(self.output_limit_bytes))
+            || (output_bytes() >= self.output_budget_bytes && self.shards.values().any(|shard| shard.changed))
     }
 
     /// Whether the next step has to wait for a cut. None would come for a worker with nothing to commit.

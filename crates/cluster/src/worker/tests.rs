@@ -75,6 +75,17 @@ fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
 }
 
 #[test]
+fn deltas_that_fill_the_output_budget_are_committed_though_no_packet_came() {
+    let mut worker = worker(&[0, 0]);
+    worker.output_budget_bytes = 1;
+    pass_minute(&mut worker, 0);
+    let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
+    assert_eq!((worker.shard_ids(|shard| shard.changed).len(), progress.urgent), (1, true));
+    worker.cut(COMMIT, &[], Vec::new());
+    assert!(worker.work());
+}
+
+#[test]
 fn loading_a_shard_looks_at_no_other() {
     let mut worker = worker(&[2 * MINUTE_US, 3 * MINUTE_US]);
     worker.shards.values_mut().for_each(|shard| shard.queued_bytes = 1);
