@@ -23,5 +23,6 @@ mod retired_key;
 mod settings;
 mod silences;
 mod sink;
+mod tap_order;
 mod tunnels;
 mod voters;

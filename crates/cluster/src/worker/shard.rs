@@ -184,7 +184,8 @@ impl Shard {
 
         let mut analysed_us = self.position_us;
         if let Some((step_start_us, ref mut step)) = self.current {
-            step.slices.sort_by_key(|&(tap, _)| tap);
+            // Packets of one microsecond must not be ordered by when their taps were declared.
+            step.slices.sort_by_key(|&(tap, _)| &taps[usize::from(tap)].spec.name);
             let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
             self.tracker.analyse(scratch, step_start_us..to_us, &slices, out);
             observe(step_start_us);
