@@ -6,8 +6,8 @@
 
 **Cause.** A refusal was doubtful only if the feed took over from one that had broken off.
 
-**Still open.** The fix that is planned: What is refused for being older than the feed is doubtful if the tap has had any other feed.
+**Fix.** What is refused for being older than the feed is doubtful if the tap has had any other feed.
 
-**It would cost this.** Traffic that is merely too old for such a tap is doubtful too, since the cluster does not remember which time each feed had. For the same reason the new feed still has a gap where it goes on.
+**Cost.** Traffic that is merely too old for such a tap is doubtful too, since the cluster does not remember which time each feed had. For the same reason the new feed still has a gap where it goes on.
 
-**Tests.** `refeeds::packets_that_a_finished_feed_had_too_…` in `crates/cli` is expected to fail.
+**Tests.** `refeeds::packets_that_a_finished_feed_had_too_…` in `crates/cli` failed before the fix.

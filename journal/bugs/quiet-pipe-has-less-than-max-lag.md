@@ -23,6 +23,7 @@ A busy pipe now asks for its latest frame's age, which is nothing while frames f
 **Still open.** In the first 5 s of its silence a busy pipe holds its watermark, until it knows whether it is [dark](../dark-mirrors.md). A pause that begins then has that much less of `max-lag`:
 after 3 and 4 s of silence, one of 23 s still had packets refused. The cluster has been waiting since the hold began, and `max-lag` is set to end a wait just before busy connections look silent.
 A longer wait would split those, and not holding the watermark would leave records whole that a dark mirror has cut short.
+`a_tap_that_is_paused_while_it_judges_a_silence_…` in `crates/cluster` is expected to fail.
 
 A tester of the fixes found the same on a quiet pipe. A frame takes its watermark to the present, where it stands for up to 4 s. A pause of 21.8 s that began then had all its packets refused.
 To a node both are a watermark that has stood while heartbeats came. Dating the stop from the last heartbeat would end this for the quiet pipe, and lengthen those waits by up to 3 s. It was not tried.

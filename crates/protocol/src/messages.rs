@@ -111,13 +111,22 @@ pub struct Data {
     pub parts: Vec<Part>,
 }
 
+/// What a tap lacks of the time that a part covers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Gaps {
+    /// Where it may have missed packets.
+    pub missed: Spans,
+    /// Where a file could not be read. A later agent of the feed may have more packets there, so the shard refuses that
+    /// time. It leaves out the first microsecond of a step that has a slice, since answers go by that.
+    pub unread: Spans,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     pub shard: ShardId,
     /// The part covers this much time from the data message's `step_start_us` on.
     pub covers_us: u64,
-    /// Where in that time the tap may have missed packets.
-    pub gaps: Spans,
+    pub gaps: Gaps,
     /// Empty if there were no packets.
     #[serde(skip)]
     pub slice: Bytes,
@@ -131,6 +140,8 @@ pub enum ToTap {
     /// The feed is registered. Sent again when its end is committed, or the nodes or `max-lag` change.
     Welcome {
         took_over: bool,
+        /// Whether the tap has had another feed, be it one that finished.
+        has_predecessor: bool,
         /// Whether the node last heard from an earlier agent that the tap was dark.
         was_dark: bool,
         /// Where the feed ends, as far as the cluster state knows.
@@ -362,7 +373,7 @@ mod tests {
         let part = |shard, slice, packets| Part {
             shard: ShardId(shard),
             covers_us: 9,
-            gaps: Spans::default(),
+            gaps: Gaps::default(),
             slice,
             packets,
         };

@@ -149,6 +149,8 @@ impl Player<'_> {
     fn play_captured(&mut self, tap: CapturedTap, early: Early<Batches>) -> anyhow::Result<()> {
         self.shared.state.lock().buffer.counters_mut().clock_correction_us = tap.clock_offset_us;
         let (mut is_open, mut gap_until_us, mut faults) = (true, 0, Vec::new());
+        // From when a fault keeps frames from being read.
+        let mut unread_us = None;
         let mut reader = match early.filter(|_| self.playback.faults.outages_us.is_empty()) {
             Some((Batches { batches, counters }, end)) => {
                 (self.ready, *self.feed.counters_mut()) = (batches, counters);
@@ -158,12 +160,17 @@ impl Player<'_> {
         };
         reader.read(|event| {
             match event {
-                Event::Burst(burst) if gap_until_us == 0 && self.outage_end_us == 0 => {
+                Event::Burst(burst)
+                    if gap_until_us == 0 && self.outage_end_us == 0 && unread_us.is_none() =>
+                {
                     self.feed.push_all(burst.before(self.next_outage_us));
                     is_open = self.release_sealed().is_ok();
                 }
                 Event::Burst(_) => {}
                 Event::Frame(frame, restamped) => {
+                    if let Some(from_us) = unread_us.take() {
+                        self.shared.state.lock().buffer.declare_unread(from_us..frame.time_us + 1);
+                    }
                     // A gap is declared as frames reach it, since it must not carry the feed past its end.
                     if gap_until_us > 0 {
                         self.feed.batcher.declare_gap(gap_until_us.min(frame.time_us + 1));
@@ -178,7 +185,11 @@ impl Player<'_> {
                     }
                     gap_until_us = gap.end;
                 }
-                Event::Fault(fault) => faults.push(format!("{fault:#}")),
+                Event::Fault(fault) => {
+                    faults.push(format!("{fault:#}"));
+                    let captured_us = self.shared.state.lock().buffer.captured_us();
+                    unread_us = unread_us.or(Some(captured_us)).filter(|_| !self.playback.live);
+                }
                 Event::End { is_broken: true, .. } => _ = self.finish(End::Broken),
                 Event::End { missing_from_us, .. } => {
                     _ = self.finish(

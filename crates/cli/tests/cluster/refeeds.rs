@@ -28,9 +28,7 @@ fn spools(rig: &Rig, kind: &str) -> usize {
     files.filter(|file| file.as_ref().unwrap().file_name().to_str().unwrap().ends_with(kind)).count()
 }
 
-/// An open bug: see journal/bugs/unread-file-called-counted.md.
 #[test]
-#[should_panic(expected = "refused 0")]
 fn what_an_earlier_agent_could_not_read_is_refused_to_one_that_can() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rotation(&rig, 18);
@@ -52,9 +50,7 @@ fn what_an_earlier_agent_could_not_read_is_refused_to_one_that_can() {
     assert!(spools(&rig, ".lost.spool") > 0 && spools(&rig, ".doubtful.spool") > 0);
 }
 
-/// An open bug: see journal/bugs/counted-packets-in-a-lost-spool.md.
 #[test]
-#[should_panic(expected = "lost.spool")]
 fn packets_that_a_finished_feed_had_too_are_not_spooled_as_lost() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rotation(&rig, 4);

@@ -305,6 +305,7 @@ impl TapSession {
         if std::mem::replace(&mut self.told_until_us, until_us) != until_us || is_new || review.has_news {
             let message = ToTap::Welcome {
                 took_over,
+                has_predecessor: tap.incarnation > 1,
                 was_dark: review.dark.get(&tap_id).is_some_and(|&dark| dark < tap.incarnation),
                 until_us,
                 nodes: review.nodes.to_vec(),

@@ -8,6 +8,7 @@ use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
 use crate::state::Tap;
+use crosstap_protocol::messages::Gaps;
 use crosstap_protocol::spans::Spans;
 
 /// Which of a tap's slices a shard has counted and which it has refused. It is committed with the shard, and
@@ -76,7 +77,7 @@ impl Coverage {
         tap: TapId,
         incarnation: u32,
         span: Range<u64>,
-        gaps: &Spans,
+        gaps: &Gaps,
     ) -> Option<Range<u64>> {
         let (received_us, ack_state) =
             (&mut self.received_us[usize::from(tap)], &mut self.ack_states[usize::from(tap)]);
@@ -87,7 +88,8 @@ impl Coverage {
             *ack_state = AckState { incarnation, uncounted: Spans::before(*received_us) };
         }
         let new = std::mem::replace(received_us, span.end)..span.end;
-        self.pending_gaps.extend(gaps.within(new.clone()).map(|gap| (tap, gap)));
+        gaps.unread.within(new.clone()).for_each(|unread| ack_state.uncounted.insert(unread));
+        self.pending_gaps.extend(gaps.missed.within(new.clone()).map(|gap| (tap, gap)));
         Some(new)
     }
 
@@ -271,7 +273,7 @@ mod tests {
             };
             let early = Tap { missing_from_us: Some(2 * SECOND), ..tap(0, Some(SECOND), false) };
             let mut coverage = Coverage::new(vec![AckState::default(); 2], 0);
-            coverage.receive(0, 1, 0..SECOND, &Spans::default());
+            coverage.receive(0, 1, 0..SECOND, &Gaps::default());
             let mut gaps = Vec::new();
             coverage.pass(&[early, tap(from_us, until_us, live)], 9 * SECOND, 0, |tap, gap| {
                 gaps.extend((tap == 0).then_some((gap.start / SECOND, gap.end / SECOND)));
@@ -296,7 +298,7 @@ mod tests {
             let (until_us, missing_from_us) = (Some(10 * SECOND), Some(missing_from_s * SECOND));
             let taps = [Tap { until_us, missing_from_us, ..other.clone() }, other];
             let (mut coverage, mut starts_us) = (Coverage::new(vec![AckState::default(); 2], 0), Vec::new());
-            coverage.receive(0, 1, 0..10 * SECOND, &Spans::default());
+            coverage.receive(0, 1, 0..10 * SECOND, &Gaps::default());
             coverage.pass(&taps, 20 * SECOND, max_skew_s * SECOND, |tap, gap| {
                 starts_us.extend((tap == 0).then_some(gap.start));
             });
@@ -322,7 +324,7 @@ mod tests {
     fn a_tap_that_is_added_beside_running_ones_is_missing_until_it_begins() {
         let gaps = |other: Tap| {
             let mut coverage = Coverage::new(vec![AckState::default(); 2], 2 * SECOND);
-            (0..2).for_each(|tap| _ = coverage.receive(tap, 1, 0..9 * SECOND, &Spans::default()));
+            (0..2).for_each(|tap| _ = coverage.receive(tap, 1, 0..9 * SECOND, &Gaps::default()));
             gaps_in(&mut coverage, &[other, declared(4 * SECOND, None)], 2..9)
         };
         assert_eq!(gaps(declared(0, None)), [(1, 3), (1, 4)]);
@@ -336,7 +338,7 @@ mod tests {
         // The shard is past the tap's end when it learns of it.
         let running = || {
             let mut coverage = Coverage::new(vec![AckState::default()], 0);
-            coverage.receive(0, 1, 0..5 * SECOND, &Spans::default());
+            coverage.receive(0, 1, 0..5 * SECOND, &Gaps::default());
             assert_eq!(gaps_in(&mut coverage, &[declared(0, None)], 0..4), []);
             coverage
         };
@@ -344,7 +346,7 @@ mod tests {
         assert_eq!(gaps_in(&mut failed_over(&running(), 4 * SECOND), &retired, 4..9), [(0, 4)]);
 
         let mut coverage = running();
-        let late = coverage.receive(0, 1, 5 * SECOND..7 * SECOND, &Spans::default()).unwrap();
+        let late = coverage.receive(0, 1, 5 * SECOND..7 * SECOND, &Gaps::default()).unwrap();
         assert!(coverage.confine(0, &retired[0], late).is_empty());
         assert_eq!(gaps_in(&mut coverage, &retired, 4..9), [(0, 5)]);
         assert_eq!(gaps_in(&mut failed_over(&coverage, 9 * SECOND), &retired, 9..12), []);
@@ -354,7 +356,7 @@ mod tests {
     fn a_retired_tap_leaves_a_gap_though_the_shard_ends_before_the_time_that_it_had_sent() {
         let (retired, mut coverage) =
             ([declared(0, Some(2 * SECOND))], Coverage::new(vec![AckState::default()], 0));
-        coverage.receive(0, 1, 0..5 * SECOND, &Spans::default());
+        coverage.receive(0, 1, 0..5 * SECOND, &Gaps::default());
         let mut gaps = gaps_in(&mut coverage, &retired, 0..4);
         coverage.end(&retired, 4 * SECOND, |tap, gap| gaps.push((tap, gap.end / SECOND)));
         assert_eq!(gaps, [(0, 4)]);
@@ -366,8 +368,8 @@ mod tests {
             let retired =
                 Tap { given_up_us: 7 * SECOND, changed_version: 9, ..declared(0, Some(2 * SECOND)) };
             let mut coverage = Coverage::new(vec![AckState::default(); 2], 0);
-            coverage.receive(0, 1, 0..4 * SECOND, &Spans::default());
-            coverage.receive(1, 1, 0..9 * SECOND, &Spans::default());
+            coverage.receive(0, 1, 0..4 * SECOND, &Gaps::default());
+            coverage.receive(1, 1, 0..9 * SECOND, &Gaps::default());
             let gaps = gaps_in(&mut coverage, &[retired, other], 0..9).into_iter();
             gaps.filter_map(|(tap, second)| (tap == 0).then_some(second)).collect::<Vec<_>>()
         };
@@ -380,7 +382,7 @@ mod tests {
         let mut coverage = Coverage::new(vec![AckState::default()], 0);
         let mut dropped = Spans::default();
         dropped.insert(3 * SECOND..4 * SECOND);
-        coverage.receive(0, 1, 0..6 * SECOND, &dropped);
+        coverage.receive(0, 1, 0..6 * SECOND, &Gaps { missed: dropped, ..Gaps::default() });
         assert_eq!(gaps_in(&mut coverage, &[declared(0, Some(2 * SECOND))], 0..9), [(0, 4), (0, 6)]);
     }
 
@@ -389,7 +391,7 @@ mod tests {
     fn a_feed_that_breaks_off_on_a_grid_line_leaves_a_gap() {
         let tap = Tap { until_us: Some(SECOND), broken: true, ..ClusterState::sample(&[0]).taps[0].clone() };
         let mut coverage = Coverage::new(vec![AckState::default()], 0);
-        coverage.receive(0, 1, 0..SECOND, &Spans::default());
+        coverage.receive(0, 1, 0..SECOND, &Gaps::default());
         let mut gaps = Vec::new();
         coverage.pass(&[tap], SECOND, 0, |tap, gap| gaps.push((tap, gap)));
         assert_eq!(gaps, [(0, SECOND - 1..SECOND + 1)]);

@@ -8,6 +8,7 @@ mod transit;
 
 use std::cmp::Ordering;
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use backlog::Backlog;
 use crosstap_slice::{Batch, Grid, Slice};
@@ -98,6 +99,7 @@ pub struct TapBuffer {
     /// The quiet time before the feed's start.
     lead_in_us: Option<u64>,
     took_over: bool,
+    has_predecessor: bool,
     settled_us: u64,
     end: Option<FeedEnd>,
     /// The latest end of the feed that the cluster state is known to have had.
@@ -175,8 +177,8 @@ pub struct Ack {
     pub step_start_us: u64,
     pub slice: Slice,
     pub status: AckStatus,
-    /// Whether the cluster may have counted the packets of this refused slice all the same: from the agent that this
-    /// one took over from, or before the shard's state was lost.
+    /// Whether the cluster may have counted the packets of this refused slice all the same: from an earlier agent of
+    /// the tap, or before the shard's state was lost.
     pub is_doubtful: bool,
 }
 
@@ -205,6 +207,7 @@ impl TapBuffer {
             seals: Seals::default(),
             lead_in_us: None,
             took_over: false,
+            has_predecessor: false,
             settled_us: 0,
             end: None,
             committed_end_us: None,
@@ -280,6 +283,11 @@ impl TapBuffer {
             self.seals.add(Seal { ends_us: batch.to_us..=batch.to_us, age_us: 0 }, now);
             self.sessions.iter_mut().flatten().for_each(|session| session.has_new_batch = true);
         }
+    }
+
+    /// Says that a recording's file could not be read in this time. Call it before those batches are pushed.
+    pub fn declare_unread(&mut self, span_us: Range<u64>) {
+        self.queues.iter_mut().for_each(|queue| queue.unread.insert(span_us.clone()));
     }
 
     /// Drops all that was pushed, so that the next batch begins at time zero again.
@@ -396,8 +404,9 @@ impl TapBuffer {
     pub fn handle_message(&mut self, node: usize, message: ToTap) {
         let Some(session) = &mut self.sessions[node] else { return };
         match message {
-            ToTap::Welcome { took_over, was_dark, until_us, nodes, version, max_lag_us } => {
+            ToTap::Welcome { took_over, has_predecessor, was_dark, until_us, nodes, version, max_lag_us } => {
                 self.capacity.outlast(max_lag_us);
+                self.has_predecessor = has_predecessor;
                 // The node has ignored the heartbeats so far, and needs one to date what follows.
                 (session.welcomed, session.next_heartbeat, session.has_new_batch) =
                     (true, SteadyTime::ZERO, false);
@@ -619,7 +628,10 @@ impl TapBuffer {
     }
 
     fn release_acked(&mut self, shard: ShardId) {
-        while let Some(ack) = self.queues[shard.index()].pop_acked(self.took_over) {
+        // Only a recording's slices can have been sent by another agent.
+        let (step_us, captured_us) = (if self.hello.live { 0 } else { self.hello.step_us }, self.captured_us);
+        let step_end_us = |start_us: u64| (start_us + step_us).min(captured_us);
+        while let Some(ack) = self.queues[shard.index()].pop_acked(self.has_predecessor, step_end_us) {
             // A live feed's start is a gap anyway, and a predecessor has had that time.
             if !(self.hello.live || self.took_over) {
                 self.queues[shard.index()].mark_refused_start(ack.step_start_us);

@@ -7,7 +7,7 @@ use crosstap_slice::Slice;
 use super::{Ack, AckStatus};
 use crate::credit::SLICE_OVERHEAD_BYTES;
 use crate::ids::ShardId;
-use crate::messages::{Part, ShardAck};
+use crate::messages::{Gaps, Part, ShardAck};
 use crate::spans::Spans;
 
 #[derive(Default)]
@@ -16,6 +16,8 @@ pub(super) struct ShardQueue {
     pub held: VecDeque<(u64, Slice)>,
     pub held_bytes: u64,
     pub gaps: Spans,
+    /// See [`Gaps::unread`].
+    pub unread: Spans,
     /// The node that owns the shard, while it is connected.
     pub route: Option<usize>,
     /// The same, also while it is not.
@@ -66,16 +68,22 @@ impl ShardQueue {
         starts_over
     }
 
-    /// The oldest slice, if the cluster has decided on it. `took_over` says that another agent fed the tap before.
-    pub fn pop_acked(&mut self, took_over: bool) -> Option<Ack> {
+    /// The oldest slice, if the cluster has decided on it. `has_predecessor` says that another feed had the tap before.
+    pub fn pop_acked(&mut self, has_predecessor: bool, step_end_us: impl Fn(u64) -> u64) -> Option<Ack> {
         let step_start_us = self.oldest_us().filter(|&step_start_us| step_start_us < self.committed_us)?;
         let is_refused = self.refused.contains(step_start_us);
-        let ack = self.remove(0, if is_refused { AckStatus::Refused } else { AckStatus::Counted })?;
+        // What the shard has counted for this step came from an agent that could not read all of it.
+        let step_us = step_start_us..step_end_us(step_start_us);
+        let has_more =
+            !is_refused && self.refused.within(step_us).any(|span| !self.unread.contains(span.start));
+        let ack =
+            self.remove(0, if is_refused || has_more { AckStatus::Refused } else { AckStatus::Counted })?;
         // A shard that meets a feed refuses all the time that it has covered, however it did that.
         let is_before_meeting =
             is_refused && self.refused.within(0..step_start_us + 1).next() == Some(0..step_start_us + 1);
         Some(Ack {
-            is_doubtful: is_before_meeting && (took_over || step_start_us < self.sent_earlier_us),
+            is_doubtful: has_more
+                || (is_before_meeting && (has_predecessor || step_start_us < self.sent_earlier_us)),
             ..ack
         })
     }
@@ -114,7 +122,10 @@ impl ShardQueue {
         let part = Part {
             shard,
             covers_us: to_us - self.sent_us,
-            gaps,
+            gaps: Gaps {
+                missed: gaps,
+                unread: self.unread.clipped(self.sent_us + u64::from(slice.is_some())..to_us),
+            },
             slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),
             packets: slice.map_or(0, |slice| slice.packets),
         };

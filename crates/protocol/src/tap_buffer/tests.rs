@@ -28,6 +28,7 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
         0,
         ToTap::Welcome {
             took_over: false,
+            has_predecessor: false,
             was_dark: false,
             until_us: None,
             nodes: Vec::new(),
@@ -64,6 +65,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
                 0,
                 ToTap::Welcome {
                     took_over: false,
+                    has_predecessor: false,
                     was_dark: false,
                     until_us: None,
                     nodes: Vec::new(),
@@ -91,6 +93,7 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
         0,
         ToTap::Welcome {
             took_over: false,
+            has_predecessor: false,
             was_dark: false,
             until_us: None,
             nodes: Vec::new(),
@@ -130,6 +133,7 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
             0,
             ToTap::Welcome {
                 took_over: false,
+                has_predecessor: false,
                 was_dark: false,
                 until_us: None,
                 nodes: Vec::new(),
@@ -161,6 +165,7 @@ fn tap(live: bool) -> TapBuffer {
 fn welcome(took_over: bool) -> ToTap {
     ToTap::Welcome {
         took_over,
+        has_predecessor: took_over,
         was_dark: false,
         until_us: None,
         nodes: Vec::new(),
@@ -254,7 +259,7 @@ fn a_slice_that_no_frame_can_hold_is_dropped_and_leaves_a_gap() {
     buffer.handle_message(0, ack(1, 0, Spans::default()));
     let messages = sent(buffer, 0);
     let parts: Vec<_> =
-        data_parts(&messages).iter().map(|part| (part.slice.len(), part.gaps.clone())).collect();
+        data_parts(&messages).iter().map(|part| (part.slice.len(), part.gaps.missed.clone())).collect();
     assert_eq!(parts, [(0, Spans::before(SECOND))]);
     assert_eq!((buffer.counters().dropped, buffer.counters().pending), (7, 0));
 }
@@ -291,7 +296,9 @@ fn a_recording_that_began_before_the_shards_position_has_a_gap_there() {
             ToNode::Data(data) => data.parts,
             _ => Vec::new(),
         });
-        Vec::from_iter(parts.filter_map(|part| part.gaps.within(0..u64::MAX).next().map(|gap| gap.start)))
+        Vec::from_iter(
+            parts.filter_map(|part| part.gaps.missed.within(0..u64::MAX).next().map(|gap| gap.start)),
+        )
     };
     assert_eq!([gaps(2, true), gaps(2, false)], [[3 * SECOND]; 2]);
     assert!(gaps(3, true).is_empty() && gaps(4, false).is_empty());
@@ -307,7 +314,8 @@ fn a_shard_that_has_gone_back_to_an_older_state_is_fed_again_with_a_gap() {
     connect(buffer, 1);
     buffer.handle_message(1, ack(7, 3, Spans::default()));
     let messages = sent(buffer, 1);
-    let parts: Vec<_> = data_parts(&messages).iter().map(|part| (part.packets, part.gaps.clone())).collect();
+    let parts: Vec<_> =
+        data_parts(&messages).iter().map(|part| (part.packets, part.gaps.missed.clone())).collect();
     assert_eq!(parts, [(0, Spans::before(8 * SECOND).clipped(3 * SECOND..u64::MAX)), (1, Spans::default())]);
 
     // The other node was only out of date.
@@ -544,6 +552,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
             0,
             ToTap::Welcome {
                 took_over: false,
+                has_predecessor: false,
                 was_dark: false,
                 until_us: None,
                 nodes: Vec::new(),
@@ -595,7 +604,7 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
             buffer.handle_message(0, credit(u64::MAX / 2, 0));
             buffer.handle_message(0, ack(1, 0, Spans::default()));
             let messages = sent(buffer, 0);
-            let has_gap = (0..8).map(|second| data_parts(&messages)[0].gaps.contains(second * SECOND));
+            let has_gap = (0..8).map(|second| data_parts(&messages)[0].gaps.missed.contains(second * SECOND));
             assert!(has_gap.eq((0..8).map(|second| second < until_s)), "{agent} {node} {messages:?}");
         }
     }
@@ -628,6 +637,7 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
         let nodes = vec![NodeAddress { name: "a".into(), address: address.into() }];
         let welcome = ToTap::Welcome {
             took_over: false,
+            has_predecessor: false,
             was_dark: false,
             until_us: None,
             nodes,

@@ -338,6 +338,16 @@ fn long_batches_neither_shorten_the_wait_nor_make_a_tap_look_later_than_it_is() 
 /// The last tap's watermark trails by 2 s, and it says `source_delay_us`. Batches are of 2 s. Its agent is paused, and then
 /// stands for a second, as a pipe's does. Returns after how many milliseconds of that a node votes to give it up.
 fn vote_after_pause_ms(source_delay_us: u64, paused_at_ms: u64, pause_ms: u64) -> Option<u64> {
+    vote_after_hold_and_pause_ms(source_delay_us, paused_at_ms, 0, pause_ms)
+}
+
+/// Likewise, but its watermark has stood for `held_ms` when it is paused.
+fn vote_after_hold_and_pause_ms(
+    source_delay_us: u64,
+    paused_at_ms: u64,
+    held_ms: u64,
+    pause_ms: u64,
+) -> Option<u64> {
     let mut node = Listener::new();
     node.listen(1, Some(2));
     node.cluster.layout.step_us = DEFAULT_BATCH_US;
@@ -351,7 +361,7 @@ fn vote_after_pause_ms(source_delay_us: u64, paused_at_ms: u64, pause_ms: u64) -
             let beat = Heartbeat { watermark_us, ..Default::default() };
             node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
         }
-        if node.now <= paused_at || node.now > woke_at + SECOND {
+        if node.now + held_ms * MILLISECOND <= paused_at || node.now > woke_at + SECOND {
             own_us = watermark_us - 2 * SECOND;
         }
         if node.now <= paused_at || node.now >= woke_at {
@@ -373,6 +383,17 @@ fn a_tap_whose_source_makes_it_trail_is_waited_for_as_long_as_any_other_and_no_l
             assert_eq!(vote_after_pause_ms(source_delay_us, at_ms, 60_000), Some(patience_ms(0, at_ms)));
         }
     }
+}
+
+/// An open bug: see journal/bugs/quiet-pipe-has-less-than-max-lag.md.
+#[test]
+#[should_panic(expected = "the hold counts against max-lag")]
+fn a_tap_that_is_paused_while_it_judges_a_silence_is_waited_for_as_long_as_any_other() {
+    assert_eq!(
+        vote_after_hold_and_pause_ms(3 * SECOND, 0, 3000, 29_500),
+        None,
+        "the hold counts against max-lag"
+    );
 }
 
 #[test]
