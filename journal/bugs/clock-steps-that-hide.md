@@ -16,7 +16,8 @@ So if a tap has a silence of over a second, the first 204 frames of each are com
 
 **A shorter step at the start.** Under a minute, one early answer may be to a packet from before the capture, whose retransmission it shows. That cannot be if the answering side has shown its SYN.
 So such an answer now counts on its own, if no tap shows its packet earlier, and one of the two taps has a silence that could hold the step.
-That gives a needless gap at the start if the first shared segment passed no tap, lost its ACK and was resent past one.
+An independent tester of the fix showed that the packet may lie beyond a large tap's sample: one failover made all 41,797 records partial. Every sample must now be able to show it (`clocks::a_retransmission_whose_original_…`).
+What remains is a needless gap at the start if the first shared segment passed no tap, lost its ACK and was resent past one.
 
 **A tap that shares little.** Four delays are asked for because a retransmission can pass for an impossible one. A copy with the same IP ID or timestamp cannot, and no queue holds it for 5 s.
 At either end of whole captures, one such copy now makes a gap.

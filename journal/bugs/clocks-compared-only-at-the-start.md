@@ -17,7 +17,7 @@ Comparing only the starts and the ends would be cheaper, but would miss a clock 
 
 **Long pipes.** Its fixer found that a long pipe was compared only in its first 8 MiB. If those shared nothing with the other taps, or its clock went wrong later, the command succeeded with wrong records.
 `clocks/recheck.rs` now samples such a pipe as it is read, and applies the same two rules when the last pipe ends. The records are out by then, so the command fails and names the taps, as it does for drops that a pipe tells late.
-That costs a second parsing of the pipe's frames, and 2 MB.
+That costs a second parsing of the pipe's frames, and 2 MB. Two pipes of 250 MB in all took 1.8 s on three cores of a busy machine, and 1.4 s with 0.5.0 (medians of three, the new build without link-time optimisation).
 
 Marking beforehand is no way out: pipes of unrelated links look the same at the start. Copying pipes whole into `TMPDIR` would allow a correction. It was not built, since a stream could then fill that disk, or memory if it is a tmpfs,
 and an endless one would never give a record.

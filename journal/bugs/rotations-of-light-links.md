@@ -13,6 +13,9 @@
 
 **Failed attempt.** Taking the shift out of a file's end was not enough for the step. Its last packets still seemed to follow their answers in the next file.
 
+**Faults of the fixes.** An independent tester of the fixes found three, which no release had. A file that was read passed for left out after a step back at the end of the one before.
+Empty `.pcap.gz` files were not refused. And a tap was refused for one day's folder with a file that had just been opened. Tests: `rotations::a_file_is_not_left_out_…` and `grouping::an_empty_compressed_file_…`.
+
 **Cost.** A link that is idle for a whole period, in which `tcpdump -G` writes no file, has a needless gap. Those are the bytes of a missing file.
 A hole still passes among fewer than four files, or files of uneven length, unless the traffic shows it. So does an unnamed folder of empty files that is named like a date.
 

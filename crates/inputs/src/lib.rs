@@ -94,10 +94,11 @@ pub fn open_until(
         let folders = Vec::from_iter(lists.iter().map(List::taps_folder));
         let lists = input::survey(lists, &Arc::new(Pipes::until(stop)))?;
         for (list, folder) in lists.iter().zip(folders).filter(|(list, _)| list.files.is_empty()) {
-            let has_more = list.name.as_ref().is_some_and(|name| {
-                spooled.contains_key(name)
-                    || lists.iter().any(|other| other.name == list.name && !other.files.is_empty())
-            });
+            let is_same_tap = |other: &&List<_>| {
+                other.name == list.name && (list.name.is_some() || other.folder == list.folder)
+            };
+            let has_more = list.name.as_ref().is_some_and(|name| spooled.contains_key(name))
+                || lists.iter().filter(is_same_tap).any(|other| !other.files.is_empty());
             // Without its tap, the others' connections would look one-way.
             if let Some(folder) = folder.filter(|_| !has_more) {
                 bail!("{} holds no capture: its files are empty or something else", folder.display());

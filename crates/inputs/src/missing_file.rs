@@ -43,9 +43,11 @@ pub fn left_out_us(files: &[Arc<Input>], interfaces: &Interfaces) -> Vec<Range<u
     for file in files {
         let Some(first_us) = file.head.first_us else { continue };
         let limit_us = first_us + MAX_OVERLAP_US;
-        // The highest timestamp may be a stray.
+        // The highest timestamp may be a stray, or from before a step back.
+        let reached_us =
+            |file: &Input| file.look_at_frames(interfaces, |_| true).map(|read| read.reached_us());
         if previous
-            .is_some_and(|previous| last_us(previous) > limit_us && previous.end_by(limit_us).is_none())
+            .is_some_and(|previous| last_us(previous) > limit_us && reached_us(previous) > Some(limit_us))
         {
             spans_us.push(first_us..if file.contents.is_whole { last_us(file) + 1 } else { u64::MAX });
         } else {

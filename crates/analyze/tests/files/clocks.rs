@@ -391,6 +391,19 @@ fn a_first_answer_that_a_retransmission_explains_is_no_step() {
     }
 }
 
+#[test]
+fn a_retransmission_whose_original_lies_beyond_a_large_taps_sample_is_no_step() {
+    let (requests, answers) = split(&download(1, 100 * SECOND, 4, 5 * SECOND));
+    let busy = [2, 3].map(|port| download(port, 0, 50_000, 200)).concat();
+    let (mut a, c) = (
+        [busy, during(&answers, 0..106)].concat(),
+        [shifted(&answers[1..2], 3 * SECOND), during(&answers, 106..999)],
+    );
+    a.sort_by_key(|frame| frame.time_us);
+    let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&requests)), ("c", pcap(&c.concat()))]).run("a b c");
+    assert!(!run.records.iter().any(|record| record.missing_taps.contains(&1)));
+}
+
 /// The two sides of 150 s of steady downloads. Each is over 8 MiB, and many times its first sample.
 fn steady() -> (Vec<Frame>, Vec<Frame>) {
     let one = |at: u16| download(10_000 + at, i64::from(at) * 20_000, 40, 5_000);

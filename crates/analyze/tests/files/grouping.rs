@@ -251,3 +251,15 @@ fn a_tap_whose_folder_holds_only_empty_files_is_refused() {
         assert_eq!(folder.run(arguments).taps, ["east"]);
     }
 }
+
+#[test]
+fn an_empty_compressed_file_is_a_lost_tap_unless_another_day_has_its_captures() {
+    let (a, b) = split(&download(40_000, 0, 10, 100_000));
+    let folder = Folder::of(&[
+        ("1/east/e.pcap", pcap(&a)),
+        ("1/west/w.pcap", pcap(&b)),
+        ("2/west/w.pcap.gz", Vec::new()),
+    ]);
+    assert_eq!(folder.run("1 2").taps, ["east", "west"]);
+    assert!(folder.try_run("1/east 2").is_err_and(|error| error.to_string().contains("holds no capture")));
+}

@@ -90,3 +90,12 @@ fn a_file_that_is_left_out_for_its_overlap_is_a_gap_for_all_its_time() {
     assert!(run.faults[0].contains("not read"), "{:?}", run.faults);
     assert!(!run.partial().contains(&false), "a record is whole");
 }
+
+#[test]
+fn a_file_is_not_left_out_for_a_step_back_at_the_end_of_the_one_before() {
+    let frames = [during(&light(1), 0..100), shifted(&during(&light(1), 100..999), -30 * SECOND)].concat();
+    let (first, second) = frames.split_at(during(&light(1), 0..115).len());
+    let run = Folder::of(&[("t.pcap", pcap(first)), ("t.pcap1", pcap(second))]).run("t=*");
+    assert_eq!(run.faults, [""; 0]);
+    assert_eq!(run.partial()[300..], [false; 60]);
+}

@@ -85,6 +85,14 @@ fn witnesses(
             asked_us.entry(question.hash).and_modify(|us| *us = time_us.min(*us)).or_insert(time_us);
         }
     }
+    // A sample may have ended before a packet, or been thinned to lower hashes.
+    let reach = |(tap, sample): (usize, &Sample)| {
+        let last_us = sample.flows.last_us().unwrap_or(0).saturating_add_signed(-correction(tap).0);
+        let highest_hash = sample.sightings.iter().map(|sighting| sighting.hash).max();
+        let may_be_thinned = sample.sightings.len() >= super::MIN_SIGHTINGS / 4;
+        (if sample.is_whole { u64::MAX } else { last_us }, highest_hash.filter(|_| may_be_thinned))
+    };
+    let reaches = Vec::from_iter(samples.iter().enumerate().map(reach));
     let mut pairs = BTreeMap::<_, Vec<_>>::new();
     super::for_each_match(samples, |(from, first), (to, second)| {
         let [(from_us, from_error_us), (to_us, to_error_us)] =
@@ -106,6 +114,9 @@ fn witnesses(
                     .any(|&tap| samples[tap].longest_silence_us.abs_diff(off_us) < off_us / 10);
             let is_unasked = second.role == Role::Answer
                 && second.follows_syn
+                && reaches
+                    .iter()
+                    .all(|&(us, hash)| us >= to_us && hash.is_none_or(|hash| hash >= second.hash))
                 && asked_us[&second.hash] > to_us + limit_us as u64
                 && [from, to].iter().any(|&tap| samples[tap].longest_silence_us + limit_us as u64 >= off_us);
             pairs.entry((from.min(to), from.max(to))).or_default().push(Witness {
