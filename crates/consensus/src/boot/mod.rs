@@ -151,6 +151,14 @@ impl<'a, M: Machine> Boot<'a, M> {
             let verdict = match self.judge(&poll) {
                 Ok(floor) => Ok(Some(floor)),
                 Err(Obstacle::NoCluster) if self.may_found(&poll) => Ok(None),
+                // No other node makes up for the log, and the next process may be able to read it.
+                Err(Obstacle::NoCluster | Obstacle::DisksLost(_))
+                    if let Some(error) = &local.store.read_error
+                        && !self.force_vote
+                        && self.began.elapsed() > QUIET_WAIT =>
+                {
+                    return Err(io::Error::other(format!("{error}; if that is for good, see --force-vote")));
+                }
                 Err(obstacle) => Err(self.explain(obstacle, &poll)),
             };
             let standing = match verdict {

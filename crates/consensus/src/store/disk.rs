@@ -35,6 +35,8 @@ pub struct Disk {
     /// `None` until the first write, which replaces the file and with it any faulty end.
     log: Option<File>,
     damaged: bool,
+    /// What ended the reading of a damaged log, if the disk did.
+    pub read_error: Option<String>,
     image: Image,
     unwritten: Vec<Record>,
     /// After one failed write, what is on the disk is unknown, so every later one fails too.
@@ -51,7 +53,7 @@ impl Disk {
             TryLockError::Error(error) => naming(dir)(error),
         })?;
         let path = dir.join(LOG_FILE);
-        let mut bytes = Vec::new();
+        let (mut bytes, mut read_error) = (Vec::new(), None);
         let loaded = match File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 Loaded { image: Image::default(), damaged: false }
@@ -59,14 +61,18 @@ impl Disk {
             Err(error) if !is_damage(&error) => return Err(naming(&path)(error)),
             read => {
                 let Loaded { image, damaged } = format::load(&bytes).map_err(naming(&path))?;
-                Loaded { image, damaged: damaged || read.is_err() }
+                read_error = read.map_err(|error| naming(&path)(error).to_string()).err();
+                Loaded { image, damaged: damaged || read_error.is_some() }
             }
         };
         if loaded.damaged {
-            tracing::warn!(path = %path.display(), "the Raft log is damaged; keeping what precedes the fault");
+            tracing::warn!(path = %path.display(), read_error, "the Raft log is damaged; keeping what precedes the fault");
         }
         let (dir, image, damaged) = (dir.to_owned(), loaded.image.clone(), loaded.damaged);
-        Ok((Self { dir, handle, log: None, damaged, image, unwritten: Vec::new(), failure: None }, loaded))
+        Ok((
+            Self { dir, handle, log: None, damaged, read_error, image, unwritten: Vec::new(), failure: None },
+            loaded,
+        ))
     }
 
     /// Does the jobs in order, with one `fsync` for all that have queued up. While it writes, `overdue_at` says

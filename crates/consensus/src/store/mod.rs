@@ -51,12 +51,15 @@ pub struct Store {
     overdue_at: watch::Receiver<Option<Instant>>,
     /// Whether the file was found damaged when it was opened.
     pub damaged: bool,
+    /// The disk's error, if that is why.
+    pub read_error: Option<String>,
 }
 
 impl Store {
     /// Blocks while it reads the directory.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (disk, loaded) = Disk::open(dir)?;
+        let read_error = disk.read_error.clone();
         let (jobs, queue) = mpsc::channel();
         let (writing, overdue_at) = watch::channel(None);
         std::thread::Builder::new().name("raft-disk".into()).spawn(move || disk.run(queue, writing))?;
@@ -66,6 +69,7 @@ impl Store {
             election_until: watch::Sender::new(Instant::now()),
             overdue_at,
             damaged: loaded.damaged,
+            read_error,
         })
     }
 

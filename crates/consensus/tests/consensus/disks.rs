@@ -122,6 +122,30 @@ fn a_lone_voter_with_a_damaged_log_does_not_carry_on_with_less() {
 }
 
 #[test]
+fn a_node_that_cannot_read_its_log_rejoins_if_others_have_it_and_otherwise_fails() {
+    let mut cluster = Cluster::running(3, 0);
+    cluster.add(0);
+    cluster.converge(0..3);
+    let spoil = |cluster: &Cluster, node| {
+        fs::remove_file(cluster.log_file(node)).unwrap();
+        // Reading this from its start gives EIO, as a bad sector does.
+        std::os::unix::fs::symlink("/proc/self/mem", cluster.log_file(node)).unwrap();
+    };
+    cluster.kill([0]);
+    spoil(&cluster, 0);
+    cluster.start([0]);
+    cluster.converge(0..3);
+
+    cluster.kill(0..3);
+    spoil(&cluster, 0);
+    cluster.start([0]);
+    let node = cluster.node(0);
+    let failure = cluster.spawn(0, async move { node.failed().await.to_string() });
+    wait_until("it fails", || failure.is_finished());
+    assert!(cluster.join(failure).contains("raft.log: Input/output error"));
+}
+
+#[test]
 fn a_lone_voter_that_was_given_a_stale_log_names_the_node_with_a_fresher_one() {
     let mut cluster = Cluster::running(1, 2);
     let stale = fs::read(cluster.log_file(2)).unwrap();
