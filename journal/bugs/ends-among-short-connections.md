@@ -29,6 +29,12 @@ It is none if nine in ten of the busy directions go on, with no bytes left out, 
 A small capture beside a large one had the same fault in 0.4.0. Now a move excuses an end only if no sampled connection lacks bytes that were acknowledged after it, which takes one more reading.
 Where some paths have no tap, or the new one drops packets, such a move is a gap again. `ends::a_large_capture_has_stopped_…` and `ends::a_small_capture_beside_…` were seen to fail first.
 
+Another tester of the fix found that one reused port passed for missing bytes, and made a clean failover a gap. So did any long pipe beside a small capture. Both are mended (`ends::a_reused_port_after_a_move_…`).
+Beside a long pipe, a large capture's move is a gap, and a small one's return goes unnoticed.
+
+**Open: ACKs that come back.** That tester also showed that a return goes unnoticed if the link carries only ACKs: 400 of 600 whole records had half of their client packets. No fix was tried. In complete captures,
+ACKs that move on to a path without a tap give the same bytes. `ends::acks_that_come_back_…` is expected to fail.
+
 **Cost.** One more reading, only where captures start or end apart. With the one for [clock steps](clock-steps-that-hide.md), 180 MB of which one file was cut took 1.3 to 1.6 s of CPU, not 0.9 s.
 Of 50 generated sets in which all of a tap's traffic moves to another that is in use, 11 more than before have a gap.
 

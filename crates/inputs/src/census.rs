@@ -75,6 +75,8 @@ struct Use {
 
 /// One tap's connections by their hashes.
 struct Count {
+    /// It begins in mid-capture, so a use without an opening is the rest of one, and ends at the next SYN.
+    is_cut: bool,
     connections: HashMap<u64, Vec<Use>>,
     uses: usize,
     highest_hash: u64,
@@ -121,8 +123,13 @@ impl Count {
 
     /// Takes the packets from `from_us` on, and counts the acknowledgements within `acks_us`.
     fn of(tap: &CapturedTap, max_connections: usize, from_us: u64, acks_us: &Range<u64>) -> Count {
-        let mut count =
-            Count { connections: HashMap::default(), uses: 0, highest_hash: u64::MAX, span_us: None };
+        let mut count = Count {
+            connections: HashMap::default(),
+            uses: 0,
+            highest_hash: u64::MAX,
+            span_us: None,
+            is_cut: from_us > 0,
+        };
         let (mut parser, mut packet) = (Parser::default(), Parsed::default());
         for file in &tap.files {
             file.look_at_frames(&tap.interfaces, |frame| {
@@ -143,7 +150,9 @@ impl Count {
             let (brief, uses) = (&packet.brief, self.connections.entry(key_hash).or_default());
             let is_syn = brief.flags().any(Flags::SYN);
             let is_over = |known: &Use| {
-                is_syn && known.sides[sender as usize].syn.is_some_and(|syn| syn != brief.seq())
+                is_syn
+                    && (known.sides[sender as usize].syn.is_some_and(|syn| syn != brief.seq())
+                        || (self.is_cut && known.opening.is_none()))
             };
             if uses.last().is_none_or(is_over) {
                 uses.push(Use { first_us: time_us, ..Use::default() });

@@ -77,7 +77,7 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
         let end = match end {
             _ if ends_early => End::Early,
             End::Unseen if has_moved() && stays_away() => End::Quiet,
-            End::Quiet if !are_whole && has_moved() && !stays_away() => End::Abrupt,
+            End::Quiet if are_ends_known && !are_whole && has_moved() && !stays_away() => End::Abrupt,
             end => end,
         };
         let tap = &mut taps[at];

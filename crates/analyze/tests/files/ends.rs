@@ -435,6 +435,29 @@ fn a_small_capture_beside_a_large_one_has_stopped_if_the_route_comes_back_to_its
     assert!(is_missing_after_failback(2_500, 10) && !is_missing_after_failback(2_500, 99));
 }
 
+#[test]
+fn a_reused_port_after_a_move_is_no_return_to_the_stopped_tap() {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, 9_000, 1_000);
+    let mut again = download(100, 10 * SECOND, 4, SECOND);
+    again.iter_mut().for_each(|frame| [38, 42].into_iter().for_each(|byte| frame.data[byte] += 9));
+    let (clients, servers) = split(&merged(&Vec::from_iter((0..20).flat_map(one)), &again));
+    let files =
+        [("a", pcap(&clients)), ("b", pcap(&during(&servers, 0..7))), ("c", pcap(&during(&servers, 7..99)))];
+    assert!(!Folder::of(&files).run("a b c").records.iter().any(|record| record.missing_taps.contains(&1)));
+}
+
+/// It cannot be known: see journal/bugs/ends-among-short-connections.md.
+#[test]
+#[should_panic(expected = "the return is unnoticed")]
+fn acks_that_come_back_to_a_link_whose_capture_has_stopped_are_a_gap() {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, 1_600, 10_000);
+    let (acks, data) = split(&during(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]), 0..15));
+    let c = merged(&during(&acks, 7..10), &download(1, 0, 15, SECOND));
+    let run =
+        Folder::of(&[("a", pcap(&data)), ("b", pcap(&during(&acks, 0..7))), ("c", pcap(&c))]).run("a b c");
+    assert!(run.records.iter().any(|record| !record.missing_taps.is_empty()), "the return is unnoticed");
+}
+
 /// It cannot be known: see journal/bugs/ends-among-short-connections.md.
 #[test]
 #[should_panic(expected = "a complete capture has partial records")]
