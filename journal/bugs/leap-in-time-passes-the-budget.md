@@ -10,6 +10,8 @@ took itself for full only if it had also seen a packet or a record.
 
 **Fix.** It is full whenever its output has reached the budget and any shard has something to commit.
 
+**A slip.** The first form dropped the limit for [a smaller node](small-node-among-large.md) from the same line. No test noticed, but a tester of the fix did. The test now sets that limit.
+
 **Cost.** A few more commits after such a leap.
 
 **Tests.** `deltas_that_fill_the_output_budget_are_committed_though_no_packet_came` failed before. The tester's script passes.

@@ -269,7 +269,8 @@ impl Worker {
         let output_bytes =
             || self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES);
         self.minutes.len() >= MINUTES_PER_CUT
-            || (output_bytes() >= self.output_budget_bytes && self.shards.values().any(|shard| shard.changed))
+            || (output_bytes() >= self.output_budget_bytes.min(self.output_limit_bytes)
+                && self.shards.values().any(|shard| shard.changed))
     }
 
     /// Whether the next step has to wait for a cut. None would come for a worker with nothing to commit.
