@@ -9,6 +9,6 @@
 
 **Fix.** `records` passes over empty folders. Reports were not affected, and do not.
 
-**Cost.** One listing for each empty folder before the oldest file, in every run of `records`.
+**Cost.** One listing for each empty folder before the oldest file, in every run of `records`. With 29 days of them, a tester of the fix measured 5 s in place of 0.05 s, once.
 
 **Tests.** `record_files_that_expire_may_leave_their_folders_behind` failed before. The tester's script passes.

@@ -8,7 +8,9 @@ alert fired. So it was with frames that the snap length had cut.
 **Cause.** Health watched the agents' counters, and taps that are missing. A gap that an agent declares itself is in neither.
 
 **Fix.** It also watches each live tap's committed gaps, from when commits have passed the tap's start. `status` has a new warning and a new field,
-`taps_with_new_gaps`, and the new alert `CrosstapTapHasGaps` fires if they go on for 90 s.
+`taps_with_new_gaps`, and the new alert `CrosstapTapHasGaps` fires if they go on for 3 minutes.
+
+**A first form** of the alert asked for a tap that was `live` throughout. A tester of the fix showed that one which comes and goes every 30 s then fired nothing.
 
 **Cost.** After any gap of a live tap, the page gives 503 until 10 s after that gap's last commit.
 

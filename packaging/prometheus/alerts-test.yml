@@ -160,23 +160,33 @@ tests:
           - exp_labels: {job: crosstap, tap: t, severity: warning}
             exp_annotations: {summary: "Tap t has dropped packets, or had them refused."}
 
-  - name: one live tap has gap after gap, and another a single one
+  - name: taps have gap after gap, come and go, have one gap, or are gone
     interval: 15s
     input_series:
-      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="t", state="live"}'
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="gaps", state="live"}'
         values: 1x20
-      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="u", state="live"}'
-        values: 1x20
-      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="t"}'
+      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="gaps"}'
         values: 0x3 5+5x16
-      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="u"}'
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="flaps", state="live"}'
+        values: 1 1 0 0 1 1 0 0 1 1 0 0 1 1 0 0 1 1 0 0
+      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="flaps"}'
+        values: 0 0 15 30 30 30 45 60 60 60 75 90 90 90 105 120 120 120 135 150
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="once", state="live"}'
+        values: 1x20
+      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="once"}'
         values: 0x3 5x16
+      - series: 'crosstap_tap_state{job="crosstap", instance="a", tap="gone", state="live"}'
+        values: 1x3 0x16
+      - series: 'crosstap_tap_gap_seconds_total{job="crosstap", instance="a", tap="gone"}'
+        values: 0x3 15+15x16
     alert_rule_test:
       - alertname: CrosstapTapHasGaps
-        eval_time: 3m
+        eval_time: 4m30s
         exp_alerts:
-          - exp_labels: {job: crosstap, tap: t, severity: critical}
-            exp_annotations: {summary: "Tap t feeds, but has one gap after another. See whether its agent keeps restarting, or skips frames."}
+          - exp_labels: {job: crosstap, tap: gaps, severity: critical}
+            exp_annotations: {summary: "Tap gaps feeds, but has one gap after another. See whether its agent keeps restarting, or skips frames."}
+          - exp_labels: {job: crosstap, tap: flaps, severity: critical}
+            exp_annotations: {summary: "Tap flaps feeds, but has one gap after another. See whether its agent keeps restarting, or skips frames."}
 
   - name: the sink fails, and then commits stop
     interval: 15s

@@ -145,9 +145,9 @@ groups:
 
       - alert: CrosstapTapHasGaps
         expr: >
-          increase(max by (job, tap) (crosstap_tap_gap_seconds_total)[1m:15s]) > 0
-          and max by (job, tap) (crosstap_tap_state{state="live"}) == 1
-        for: 90s
+          increase(max by (job, tap) (crosstap_tap_gap_seconds_total)[90s:15s]) > 0
+          and max by (job, tap) (max_over_time(crosstap_tap_state{state="live"}[90s])) == 1
+        for: 3m
         labels: {severity: critical}
         annotations:
           summary: Tap {{ $labels.tap }} feeds, but has one gap after another. See whether its agent keeps restarting, or skips frames.
