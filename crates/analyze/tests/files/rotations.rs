@@ -99,3 +99,66 @@ fn a_file_is_not_left_out_for_a_step_back_at_the_end_of_the_one_before() {
     assert_eq!(run.faults, [""; 0]);
     assert_eq!(run.partial()[300..], [false; 60]);
 }
+
+#[test]
+fn a_step_back_among_the_last_frames_of_a_file_loses_no_file() {
+    let before = during(&light(1), 0..100);
+    let frames = [before.clone(), shifted(&during(&light(1), 100..999), -30 * SECOND)].concat();
+    let whole = Folder::of(&[("t.pcap", pcap(&frames))]).run("t=*");
+    for frames_after in [2, 9, 40, 64, 65] {
+        let (first, second) = frames.split_at(before.len() + frames_after);
+        let run = Folder::of(&[("t.pcap", pcap(first)), ("t.pcap1", pcap(second))]).run("t=*");
+        assert_eq!(run.faults, [""; 0]);
+        assert!(run == whole, "{frames_after}");
+    }
+}
+
+#[test]
+fn a_stray_timestamp_at_the_end_of_a_file_hides_no_overlap() {
+    let (mut clients, servers) = split(&light(1));
+    clients.last_mut().unwrap().time_us = START_US;
+    let run = Folder::of(&[("tx", pcap(&clients)), ("rx", pcap(&during(&servers, 5..999)))]).run("t=tx t=rx");
+    assert!(run.faults[0].contains("not read"), "{:?}", run.faults);
+}
+
+/// It cannot be known: see journal/bugs/rotations-of-light-links.md.
+#[test]
+#[should_panic(expected = "a complete rotation has partial records")]
+fn a_link_that_is_idle_for_a_whole_period_lacks_no_file() {
+    let frames = [during(&light(30), 0..120), during(&light(30), 180..999)].concat();
+    assert!(!run(&by_minute(&frames)).partial().contains(&true), "a complete rotation has partial records");
+}
+
+/// A file for every two seconds that have a frame.
+fn short_files(frames: &[Frame]) -> Vec<(String, Vec<u8>)> {
+    let start_s = |frame: &Frame| frame.time_us / (2 * SECOND) * 2;
+    let file = |part: &[Frame]| (format!("east/e-{}.pcap", start_s(&part[0])), pcap(part));
+    frames.chunk_by(|a, b| start_s(a) == start_s(b)).map(file).collect()
+}
+
+/// An open bug: see journal/bugs/short-files-of-a-rotation.md.
+#[test]
+#[should_panic(expected = "a complete rotation has partial records")]
+fn short_files_of_a_light_link_have_no_gaps_between_them() {
+    let frames =
+        sorted([download(1, 500_000, 9, 4 * SECOND), download(2, 2_500_000, 9, 4 * SECOND)].concat());
+    assert!(!run(&[("east/e.pcap".into(), pcap(&frames))]).partial().contains(&true));
+    assert!(!run(&short_files(&frames)).partial().contains(&true), "a complete rotation has partial records");
+}
+
+/// An open bug: see journal/bugs/short-files-of-a-rotation.md.
+#[test]
+#[should_panic(expected = "the rotation is split")]
+fn short_files_that_repeat_each_others_handshakes_are_one_tap() {
+    let handshakes =
+        (0..9).flat_map(|at| download(100 + at, i64::from(at) * 200_000, 0, 0).into_iter().take(2));
+    let first = Vec::from_iter(handshakes);
+    let mut retried = shifted(&first, 2 * SECOND);
+    retried.iter_mut().for_each(|frame| frame.data[19] += 1);
+    let run = run(&short_files(&[first, retried].concat()));
+    assert_eq!(
+        (&run.taps[..], &run.offsets_us[..]),
+        (&["east".to_owned()][..], &[0][..]),
+        "the rotation is split"
+    );
+}
