@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use crosstap_capture::STDIN;
 
-use crate::names::{default_name, is_date};
+use crate::names::{default_name, is_captures, is_date};
 use crate::pipe::is_pipe;
 
 /// The files of one argument, or of one folder under it.
@@ -25,12 +25,9 @@ pub struct List<File> {
 impl List<PathBuf> {
     /// The folder, if it is meant to hold a tap's captures. One that is a day's may hold just the end of a rotation.
     pub fn taps_folder(&self) -> Option<PathBuf> {
-        let is_named_so = |path: &PathBuf| {
-            let name = path.file_name().unwrap_or_default().to_string_lossy();
-            name.split_once('.').is_some_and(|(_, endings)| endings.contains("cap"))
-        };
         let folder = self.folder.as_ref()?;
-        let is_taps = self.name.is_some() || (!is_date(folder) && self.files.iter().any(is_named_so));
+        let is_taps =
+            self.name.is_some() || (!is_date(folder) && self.files.iter().any(|path| is_captures(path)));
         Some(self.files.first().filter(|_| is_taps)?.parent()?.into())
     }
 }

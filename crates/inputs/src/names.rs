@@ -24,6 +24,16 @@ pub fn default_name(path: &Path) -> String {
     file_name.split('.').next().unwrap_or_default().into()
 }
 
+fn without_compression(name: &str) -> &str {
+    COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(name)
+}
+
+/// Whether its extension, that of a compression aside, is a capture's.
+pub fn is_captures(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    without_compression(&name).rsplit_once('.').is_some_and(|(_, extension)| extension.contains("cap"))
+}
+
 /// Whether a name is nothing but a date or a time.
 pub fn is_date(name: &str) -> bool {
     let rest = name.replace(SEPARATORS, "").replacen('T', "", 1);
@@ -44,7 +54,7 @@ pub struct Numbered {
 impl Numbered {
     pub fn of(path: &Path) -> Numbered {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
-        let mut rest = COMPRESSED.iter().find_map(|ending| name.strip_suffix(ending)).unwrap_or(&name);
+        let mut rest = without_compression(&name);
         let (mut texts, mut numbers) = (Vec::new(), Vec::new());
         while !rest.is_empty() {
             let number = first_number(rest);

@@ -263,3 +263,10 @@ fn an_empty_compressed_file_is_a_lost_tap_unless_another_day_has_its_captures() 
     assert_eq!(folder.run("1 2").taps, ["east", "west"]);
     assert!(folder.try_run("1/east 2").is_err_and(|error| error.to_string().contains("holds no capture")));
 }
+
+#[test]
+fn a_folder_of_checksums_is_no_lost_tap() {
+    let capture = pcap(&download(40_000, 0, 10, 100_000));
+    let folder = Folder::of(&[("all/east/e.pcap", capture), ("all/sums/e.pcap.sha256", vec![b'0'; 64])]);
+    assert_eq!(folder.run("all").taps, ["east"]);
+}
