@@ -41,6 +41,7 @@ Allowing twice `max-skew` there hid a start just after the pool's first round. S
 
 Another tester showed that "nothing one-way before" looked only at the first samples. A late start passed whose evidence lay beyond a third tap's, and 200 of 840 records were whole and `one_way`.
 Every other tap's sample must now reach the start, and hold all its directions. So beside a large capture, a pool that wakes late is a gap again. `ends::connections_that_wake_together_hide_…` was seen to fail first.
+That needless gap is open, and `ends::connections_that_wake_together_are_no_late_start_though_beyond_…` is expected to fail. Mending it would take all directions of a large capture, which no bounded sample holds.
 
 **Cost.** If a large capture's clock is behind, by too little to be corrected, connections with a packet in that last moment are partial without need. Busy captures that start 0.1 to 1 s apart
 have partial records for their first `idle-timeout`. Beside a long pipe or for a separate `tap --read`, a lull of over 8 s after busy traffic, which lasts until the end, is a gap even if earlier lulls were as long.

@@ -32,8 +32,13 @@ Where some paths have no tap, or the new one drops packets, such a move is a gap
 Another tester of the fix found that one reused port passed for missing bytes, and made a clean failover a gap. So did any long pipe beside a small capture. Both are mended (`ends::a_reused_port_after_a_move_…`).
 Beside a long pipe, a large capture's move is a gap, and a small one's return goes unnoticed.
 
-**Open: ACKs that come back.** That tester also showed that a return goes unnoticed if the link carries only ACKs: 400 of 600 whole records had half of their client packets. No fix was tried. In complete captures,
-ACKs that move on to a path without a tap give the same bytes. `ends::acks_that_come_back_…` is expected to fail.
+**ACKs that come back.** That tester also showed that a return went unnoticed if the link carries only ACKs: 400 of 600 whole records had half of their client packets. Only acknowledged bytes were looked for.
+Now it is also a gap if five connections, whose ACKs had passed the tap, send new bytes for over 4 s after their last ACK at any tap. Only the time counts in which that tap's capture goes on.
+Connections that were always one-way do not count. ACKs that move on to a path without a tap give the same bytes, and now have a needless gap.
+In 94 generated sets with a clean move, no count of partial records changed. Both `ends::acks_that_come_back_…` were seen to fail first.
+
+**Open: needless gaps of a large move.** Any connection with untapped data makes it a gap, though it never passed the tap: a new one on the uncaptured link looks the same. Comparing their share before and after would
+miss a return of few connections, and was not tried. A long pipe cannot be read again to find out. `ends::a_large_move_is_no_gap_beside_…` are expected to fail.
 
 **Cost.** One more reading, only where captures start or end apart. With the one for [clock steps](clock-steps-that-hide.md), 180 MB of which one file was cut took 1.3 to 1.6 s of CPU, not 0.9 s.
 Of 50 generated sets in which all of a tap's traffic moves to another that is in use, 11 more than before have a gap.

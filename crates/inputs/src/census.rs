@@ -61,6 +61,10 @@ struct Sent {
     bytes: u64,
     acknowledged_bytes: u64,
     highest_ack: Option<u32>,
+    next_seq: Option<u32>,
+    /// When it last sent anything, and new bytes.
+    last_us: u64,
+    advanced_us: u64,
 }
 
 /// What one tap shows of one use of a pair of addresses and ports.
@@ -84,8 +88,13 @@ struct Count {
 }
 
 impl Sent {
-    fn add(&mut self, Parsed { brief, .. }: &Parsed, counts_ack: bool) {
+    fn add(&mut self, Parsed { brief, .. }: &Parsed, time_us: u64, counts_ack: bool) {
         let flags = brief.flags();
+        self.last_us = time_us;
+        let next_seq = self.next_seq.get_or_insert(brief.end);
+        if brief.end != brief.seq() && ahead(brief.end, *next_seq) > 0 {
+            (*next_seq, self.advanced_us) = (brief.end, time_us);
+        }
         if flags.any(Flags::SYN) {
             self.syn = Some(brief.seq());
         }
@@ -163,7 +172,7 @@ impl Count {
                     if brief.flags().any(Flags::ACK) { brief.ack.wrapping_sub(1) } else { brief.seq() };
                 current.opening = current.opening.or(is_syn.then_some(opening));
                 current.last_us = time_us;
-                current.sides[sender as usize].add(packet, counts_ack);
+                current.sides[sender as usize].add(packet, time_us, counts_ack);
             }
         }
         if self.uses > max_connections {
@@ -229,8 +238,16 @@ impl Connection {
     }
 }
 
-/// Reads all files once more, and says whether no connection lacks bytes that were acknowledged after a tap's end.
-pub fn is_all_shown_after(taps: &[CapturedTap], ended: usize, margin_us: u64) -> bool {
+/// What the taps together lack after one has ended.
+pub struct Lack {
+    /// A connection lacks bytes that were acknowledged.
+    pub bytes: bool,
+    /// Several go on sending new bytes long after the last of their ACKs, which had passed that tap.
+    pub acks: bool,
+}
+
+/// Reads all files once more. `None` if one is a long pipe.
+pub fn lack_after(taps: &[CapturedTap], ended: usize, margin_us: u64) -> Option<Lack> {
     let end_us = taps[ended].last_us().unwrap_or(0);
     let until_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0).saturating_sub(margin_us);
     let is_shown = |uses: &Vec<(usize, Use)>| {
@@ -246,8 +263,23 @@ pub fn is_all_shown_after(taps: &[CapturedTap], ended: usize, margin_us: u64) ->
             by_tap().all(|uses| acknowledged(uses) <= before + after)
         })
     };
-    Count::of_all(taps, end_us.saturating_sub(2 * margin_us), &(end_us..until_us))
-        .is_some_and(|counts| Count::joined(counts).values().all(is_shown))
+    let lacks_acks = |uses: &&Vec<(usize, Use)>| {
+        [(0, 1), (1, 0)].into_iter().any(|(own, other)| {
+            let advanced_us = uses.iter().map(|(_, of)| of.sides[own].advanced_us).max().unwrap_or(0);
+            let last_answer = uses.iter().map(|(tap, of)| (of.sides[other].last_us, *tap)).max();
+            // If the tap that has shown them last ends too, its own end is judged.
+            let is_unanswered = |(answered_us, tap): (u64, usize)| {
+                advanced_us.min(taps[tap].last_us().unwrap_or(0)) > answered_us + UNUSUAL * margin_us
+            };
+            uses.iter().any(|(tap, of)| *tap == ended && of.sides[other].highest_ack.is_some())
+                && last_answer.is_some_and(is_unanswered)
+        })
+    };
+    let all = Count::joined(Count::of_all(taps, end_us.saturating_sub(2 * margin_us), &(end_us..until_us))?);
+    Some(Lack {
+        bytes: !all.values().all(is_shown),
+        acks: all.values().filter(lacks_acks).count() >= BUSY_DIRECTIONS,
+    })
 }
 
 impl Census {

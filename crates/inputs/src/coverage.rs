@@ -7,7 +7,7 @@ use crosstap_packet::Flow;
 use foldhash::HashMap;
 use rayon::prelude::*;
 
-use crate::census::{Census, is_all_shown_after};
+use crate::census::{Census, lack_after};
 use crate::clocks::Steps;
 use crate::flows::{BUSY_DIRECTIONS, Direction, ahead};
 use crate::moved::has_moved;
@@ -70,14 +70,17 @@ pub fn find_gaps(taps: &mut [CapturedTap], samples: &[Sample], tolerance_us: u64
         let end = view.end(at);
         let ends_early =
             end == End::Early || census_shows(latest_us.saturating_sub(last_us), Census::ends_early);
-        // A route that has moved may come back to a link which is no longer captured. Whole samples would show that.
+        // A route that has moved may come back to a link which is no longer captured.
         let has_moved = || last_us + margin_us < latest_us && has_moved(taps, at, margin_us);
-        let stays_away = || is_all_shown_after(taps, at, margin_us);
+        // Whole samples have shown already whether bytes lack.
         let are_whole = samples.iter().all(|sample| sample.is_whole);
+        let stays_away = |counts_bytes: bool| {
+            lack_after(taps, at, margin_us).is_some_and(|lack| !(lack.acks || (lack.bytes && counts_bytes)))
+        };
         let end = match end {
             _ if ends_early => End::Early,
-            End::Unseen if has_moved() && stays_away() => End::Quiet,
-            End::Quiet if are_ends_known && !are_whole && has_moved() && !stays_away() => End::Abrupt,
+            End::Unseen if has_moved() && stays_away(true) => End::Quiet,
+            End::Quiet if are_ends_known && has_moved() && !stays_away(!are_whole) => End::Abrupt,
             end => end,
         };
         let tap = &mut taps[at];

@@ -389,6 +389,22 @@ fn connections_that_wake_together_hide_no_late_start_that_shows_beyond_a_third_t
     assert_none_is_whole_and_one_way(&run);
 }
 
+/// An open bug: see journal/bugs/captures-that-stop-apart.md.
+#[test]
+#[should_panic(expected = "a complete capture has partial records")]
+fn connections_that_wake_together_are_no_late_start_though_beyond_a_third_taps_sample() {
+    let (clients, servers) = pool(8);
+    let is_marked = |segments: u32| {
+        let c = [5, 6].map(|port| download(port, 0, segments, 200)).concat();
+        let c = merged(&c, &download(4, 30 * SECOND, 70, SECOND));
+        let a = merged(&download(1, 0, 100, SECOND), &clients);
+        let files = [("a", pcap(&a)), ("b", pcap(&servers)), ("c", pcap(&c))];
+        Folder::of(&files).run("a b c").partial().contains(&true)
+    };
+    assert!(!is_marked(500));
+    assert!(!is_marked(50_000), "a complete capture has partial records");
+}
+
 /// It cannot be known: see journal/bugs/captures-that-stop-apart.md.
 #[test]
 #[should_panic(expected = "a complete capture has partial records")]
@@ -446,9 +462,7 @@ fn a_reused_port_after_a_move_is_no_return_to_the_stopped_tap() {
     assert!(!Folder::of(&files).run("a b c").records.iter().any(|record| record.missing_taps.contains(&1)));
 }
 
-/// It cannot be known: see journal/bugs/ends-among-short-connections.md.
 #[test]
-#[should_panic(expected = "the return is unnoticed")]
 fn acks_that_come_back_to_a_link_whose_capture_has_stopped_are_a_gap() {
     let one = |at: u16| download(100 + at, i64::from(at) * 50, 1_600, 10_000);
     let (acks, data) = split(&during(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]), 0..15));
@@ -456,6 +470,58 @@ fn acks_that_come_back_to_a_link_whose_capture_has_stopped_are_a_gap() {
     let run =
         Folder::of(&[("a", pcap(&data)), ("b", pcap(&during(&acks, 0..7))), ("c", pcap(&c))]).run("a b c");
     assert!(run.records.iter().any(|record| !record.missing_taps.is_empty()), "the return is unnoticed");
+}
+
+/// Whether tap b is missing, if the ACKs of long downloads move to tap c after 7 s. `others` pass tap a with the data.
+fn is_missing_after_acks_move(every_us: i64, c_until_s: i64, c_goes_on: bool, others: &[Frame]) -> bool {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, (17 * SECOND / every_us) as u32, every_us);
+    let (acks, data) = split(&during(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]), 0..16));
+    let c = merged(&during(&acks, 7..c_until_s), &download(1, 0, if c_goes_on { 15 } else { 8 }, SECOND));
+    let files = [("a", pcap(&merged(&data, others))), ("b", pcap(&during(&acks, 0..7))), ("c", pcap(&c))];
+    Folder::of(&files).run("a b c").records.iter().any(|record| record.missing_taps.contains(&1))
+}
+
+#[test]
+fn acks_that_come_back_to_the_link_of_a_large_capture_are_a_gap() {
+    assert!(is_missing_after_acks_move(1_000, 10, true, &[]));
+    assert!(!is_missing_after_acks_move(1_000, 99, true, &[]));
+}
+
+#[test]
+fn acks_that_move_have_not_come_back_if_others_never_showed_or_their_new_capture_stops() {
+    let one_way = Vec::from_iter((0..20).flat_map(|at| download(200 + at, 0, 150, 100_000)));
+    assert!(!is_missing_after_acks_move(10_000, 99, true, &split(&one_way).1));
+    assert!(!is_missing_after_acks_move(10_000, 10, false, &[]));
+}
+
+/// Whether tap b is missing, if it is large and all its data moves to tap c. `others` pass tap a with the ACKs.
+fn is_missing_after_a_large_move(others: &[Frame], is_piped: bool) -> bool {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, 9_000, 1_000);
+    let (clients, servers) = split(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]));
+    let a = pcap(&merged(&clients, others));
+    let folder = Folder::of(&[("b", pcap(&during(&servers, 0..7))), ("c", pcap(&during(&servers, 7..99)))]);
+    if is_piped {
+        folder.add_pipe("a", a);
+    } else {
+        std::fs::write(folder.path("a"), a).unwrap();
+    }
+    folder.run("a b c").records.iter().any(|record| record.missing_taps.contains(&1))
+}
+
+/// An open bug: see journal/bugs/ends-among-short-connections.md.
+#[test]
+#[should_panic(expected = "a complete capture has a gap")]
+fn a_large_move_is_no_gap_beside_a_path_without_a_tap() {
+    let other = download(1, 0, 90, 100_000);
+    assert!(!is_missing_after_a_large_move(&other, false));
+    assert!(!is_missing_after_a_large_move(&split(&other).0, false), "a complete capture has a gap");
+}
+
+/// An open bug: see journal/bugs/ends-among-short-connections.md.
+#[test]
+#[should_panic(expected = "a complete capture has a gap")]
+fn a_large_move_is_no_gap_beside_a_long_pipe() {
+    assert!(!is_missing_after_a_large_move(&[], true), "a complete capture has a gap");
 }
 
 /// It cannot be known: see journal/bugs/ends-among-short-connections.md.
