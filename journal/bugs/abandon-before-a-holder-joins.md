@@ -8,8 +8,13 @@
 
 **Fix.** Before it proposes `abandon`, the leader calls every holder that is down. If one answers under its certificate, the command is refused, and names it.
 
-**Not covered.** A process that is paused, or is still opening its data directory, answers no call, like one that is off. `status` shows the data as lost until the holder has joined.
+**The first fix fell short twice.**
+- An independent tester of the fix started one holder while the call to the other, whose host was silent, took its 5 s. The order had been judged before that wait, and threw away files that had been readable
+  for 4 s: 6,757 of 197,381 acknowledged packets. Now holders that were off are called a second time, and the order is judged again after the calls.
+- Its fixer saw that a process which is paused, or is still opening its data directory, answers no call. Its port is open all the same, so a holder also counts as running if that takes a connection and stays silent.
 
-**Cost.** `abandon` waits for a call's time limit if a holder's host is silent. A holder that can never join has to be stopped first.
+What is left is a holder that starts in the second or so between its last call and the commit. It was off when the order was given, and no check can come after the commit.
 
-**Test.** `nothing_is_abandoned_that_a_node_holds_which_runs_but_has_not_joined` in `crates/cli` was seen to fail first.
+**Cost.** `abandon` waits for a call's time limit if a holder's host is silent. A holder that can never join has to be stopped first. So has a proxy at its address that takes calls and stays silent for 5 s.
+
+**Tests.** The three named `nothing_is_abandoned_that_…` in `crates/cli` were each seen to fail first.

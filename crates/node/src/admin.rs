@@ -1,16 +1,17 @@
 //! The `Admin` service: status, and the operator's changes. Its client is [`crosstap_net::AdminClient`].
 
-use std::collections::BTreeSet;
+mod holders;
+
+use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_cluster::node::Node;
-use crosstap_cluster::state::{ClusterState, Command, Member, ShardMode, StoredCommand};
+use crosstap_cluster::state::{ClusterState, Command, StoredCommand};
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Readiness};
-use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES, Service, Tls};
-use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
+use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES, Tls};
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest, NodeSpec};
 use crosstap_protocol::messages;
-use futures::future::join_all;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -70,18 +71,11 @@ async fn make_change(
         return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
     }
     let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
-    match risk_of(&command, node).await {
+    let cluster = || consensus.state().borrow().0.current();
+    match refusal_of(&command, cluster, tls, node).await {
         Err(reply) => return reply,
         Ok(Some(reason)) => return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason))),
         Ok(None) => {}
-    }
-    let cluster = consensus.state().borrow().0.current();
-    if let Some(name) = running_holder(&cluster, &command.change, tls).await {
-        let reason = format!(
-            "node {name} runs and may have that data, so nothing was abandoned; see its log for why it has not \
-             joined, or stop it"
-        );
-        return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
     }
     let change = command.change.clone();
     let Some(change) = node.ask(move |node| node.dated(change)).await else { return stopping() };
@@ -104,6 +98,28 @@ async fn make_change(
 }
 
 /// Why the command must not be proposed, or else the reply if this node cannot tell.
+async fn refusal_of(
+    command: &AdminCommand,
+    cluster: impl Fn() -> Arc<ClusterState>,
+    tls: &Tls,
+    node: &Handle,
+) -> Result<Option<String>, AdminReply> {
+    let risk = risk_of(command, node).await?;
+    if risk.is_some() || !matches!(command.change, Admin::Abandon { .. }) {
+        return Ok(risk);
+    }
+    let cluster = cluster();
+    match holders::first_running(holders::down(&cluster, &command.change), tls).await {
+        Some(NodeSpec { name, address, .. }) => Ok(Some(format!(
+            "node {name} runs at {address} and may have that data, so nothing was abandoned; see its log for why \
+             it has not joined, or stop it"
+        ))),
+        // The calls can take seconds.
+        None => risk_of(command, node).await,
+    }
+}
+
+/// The same, by what the node's logic knows.
 async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>, AdminReply> {
     // The command applies only right after the change before it, so it must be judged with that one.
     let known = node.ask(|node| node.cluster().admin_log.next_sequence()).await.ok_or_else(stopping)?;
@@ -122,24 +138,6 @@ async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>
     risk.ok_or_else(stopping)
 }
 
-/// A node that holds what `change` abandons, and takes calls although it is down. One that has yet to join sends no reports.
-async fn running_holder<'a>(cluster: &'a ClusterState, change: &Admin, tls: &Tls) -> Option<&'a str> {
-    let Admin::Abandon { shards, files } = change else { return None };
-    let lost = shards.iter().filter(|&&(id, _)| cluster.mode(id) != ShardMode::Frozen);
-    let deltas = lost.filter_map(|(id, _)| cluster.shards.get(id.index())).flat_map(|shard| &shard.chain);
-    let objects = deltas.map(|delta| &delta.object).chain(files.iter().filter_map(|&id| cluster.object(id)));
-    let holders: BTreeSet<_> = objects.flat_map(|object| &object.holders).collect();
-    let down = cluster.nodes().filter(|(node, member)| !member.up && holders.contains(node));
-    let mut calls = Vec::new();
-    for (_, Member { spec, .. }) in down {
-        calls.push(async {
-            let link = tls.connect(&spec.address, &spec.name, Service::Control).await;
-            link.ok().map(|_| spec.name.as_str())
-        });
-    }
-    join_all(calls).await.into_iter().flatten().next()
-}
-
 async fn await_release(
     name: &str,
     mut voters: watch::Receiver<Vec<String>>,
@@ -152,8 +150,6 @@ async fn await_release(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use crosstap_cluster::settings::Tuning;
     use crosstap_config::NodeEntry;
     use crosstap_protocol::ids::NodeId;

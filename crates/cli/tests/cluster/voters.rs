@@ -1,12 +1,14 @@
 //! Changes of the voters as the manual describes them, down to a single one.
 
 use std::io::Write;
+use std::net::TcpListener;
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crosstap_config::{Config, NodeEntry};
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::status::{Status, TapState};
+use rustix::process::Signal;
 
 use crate::harness::*;
 use crate::live::{PCAP_HEADER, pcap_syn};
@@ -136,7 +138,7 @@ fn move_only_node(rig: &mut Rig) {
     rig.cluster.nodes[0].stop().unwrap();
     rig.cluster.nodes[0].start().unwrap();
     let client = crosstap_net::AdminClient::new(&Config::load(&path).unwrap()).unwrap();
-    let began = std::time::Instant::now();
+    let began = Instant::now();
     while !block_on(client.status_now()).is_ok_and(|status| status.ready) {
         assert!(began.elapsed() < LIMIT, "the node did not start");
         std::thread::sleep(Duration::from_millis(100));
@@ -168,8 +170,8 @@ fn abandon_without_a_leader_does_not_say_that_all_is_readable() {
     fail_with(&mut rig.command("admin abandon --lose-data"), "there is no leader");
 }
 
-#[test]
-fn nothing_is_abandoned_that_a_node_holds_which_runs_but_has_not_joined() {
+/// Both n2 and n3 hold every file of the outbox, and only n1 votes.
+fn with_files_on_two_learners() -> Rig {
     let mut rig = start(3);
     wait(&mut rig, "have all its voters", |status| status.may_restart);
     for node in rig.cluster.config.nodes[1..].iter().cloned() {
@@ -184,10 +186,44 @@ fn nothing_is_abandoned_that_a_node_holds_which_runs_but_has_not_joined() {
             status.restart_obstacle.as_ref().is_some_and(|why| why.contains("fewer than three"));
         status.node == "n1" && has_one_voter && status.outbox_files > 0
     });
+    rig
+}
+
+fn misses_both_learners(status: &Status) -> bool {
+    !status.unreadable_files.is_empty() && status.nodes[1..].iter().all(|node| !node.up)
+}
+
+#[test]
+fn nothing_is_abandoned_that_a_paused_node_holds() {
+    let mut rig = with_files_on_two_learners();
+    rig.cluster.nodes[1].signal(Signal::STOP).unwrap();
+    rig.cluster.nodes[2].kill().unwrap();
+    wait(&mut rig, "miss its files", misses_both_learners);
+    fail_with(&mut rig.command("admin abandon --lose-data"), "node n2 runs");
+}
+
+#[test]
+fn nothing_is_abandoned_that_returns_while_another_holder_is_called() {
+    let mut rig = with_files_on_two_learners();
     rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
-    wait(&mut rig, "miss its files", |status| {
-        !status.unreadable_files.is_empty() && status.nodes[1..].iter().all(|node| !node.up)
-    });
+    let files = wait(&mut rig, "miss its files", misses_both_learners).unreadable_files;
+    let slow_n3 = TcpListener::bind(&rig.cluster.config.nodes[2].address).unwrap();
+    let client = crosstap_net::AdminClient::new(&rig.cluster.config).unwrap();
+    let abandon =
+        std::thread::spawn(move || block_on(client.change(Admin::Abandon { shards: Vec::new(), files })));
+    // The order must be refused also if it takes longer than this to arrive.
+    std::thread::sleep(Duration::from_millis(1500));
+    rig.cluster.nodes[1].start().unwrap();
+    wait(&mut rig, "have n2 back", |status| status.nodes[1].up);
+    drop(slow_n3);
+    assert!(abandon.join().unwrap().is_err(), "readable files were abandoned");
+}
+
+#[test]
+fn nothing_is_abandoned_that_a_node_holds_which_runs_but_has_not_joined() {
+    let mut rig = with_files_on_two_learners();
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
+    wait(&mut rig, "miss its files", misses_both_learners);
 
     // A node reads this file just before it joins, and opening a pipe hangs.
     let pipe = rig.cluster.config.dir.join("data/n2/dark-taps");
