@@ -11,7 +11,7 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::watch;
 
 use crate::Machine;
-use crate::store::{self, Record, Store};
+use crate::store::{self, Image, Record, Store};
 use crate::types::{Entry, LogId, Snapshot, SnapshotData, SnapshotMeta, Types, decode, encode};
 
 #[derive(Clone)]
@@ -44,6 +44,12 @@ impl<M: Machine> StateMachine<M> {
         self.state.subscribe()
     }
 
+    /// The state after all entries of the log, committed or not.
+    pub fn latest(&self) -> io::Result<M> {
+        let state = M::clone(&self.state.borrow());
+        with_entries_after(state, &self.applied, &self.store.image())
+    }
+
     fn load(&mut self, meta: &SnapshotMeta, data: &SnapshotData) -> io::Result<()> {
         self.state.send_replace(Arc::new(decode(&data.state).map_err(unreadable)?));
         self.applied = meta.clone();
@@ -71,13 +77,17 @@ impl<M: Machine> StateMachine<M> {
 pub fn latest_state<M: Machine>(dir: &Path) -> io::Result<Option<M>> {
     let Some(image) = store::read(dir)? else { return Ok(None) };
     let Some((meta, data)) = &image.snapshot else { return Ok(None) };
-    let mut state: M = decode(&data.state).map_err(unreadable)?;
-    for entry in image.entries.values().filter(|entry| Some(&entry.log_id) > meta.last_log_id.as_ref()) {
+    let state = decode(&data.state).map_err(unreadable)?;
+    with_entries_after(state, meta, &image).map(Some)
+}
+
+fn with_entries_after<M: Machine>(mut state: M, applied: &SnapshotMeta, image: &Image) -> io::Result<M> {
+    for entry in image.entries.values().filter(|entry| Some(&entry.log_id) > applied.last_log_id.as_ref()) {
         if let EntryPayload::Normal(command) = &entry.payload {
             state.apply(&decode(&command.0).map_err(unreadable)?);
         }
     }
-    Ok(Some(state))
+    Ok(state)
 }
 
 fn unreadable(error: io::Error) -> io::Error {

@@ -132,7 +132,8 @@ impl<'a, M: Machine> Boot<'a, M> {
     /// Polls until there is a floor, founding the cluster if that falls to this node, and stores its vote.
     pub async fn settle(&mut self, machine: &mut StateMachine<M>) -> io::Result<Floor> {
         let local = self.local;
-        let state = machine.subscribe().borrow().clone();
+        // The disk learns only with the next write that an entry is committed.
+        let state = machine.latest()?;
         let peers = state.peers();
         let is_known =
             |name: &str| state.has_retired(name) || peers.iter().any(|peer| peer.voter && peer.name == name);
