@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use smallvec::SmallVec;
+
 use super::fetch::Fetcher;
 use super::io::{Context, Output, PackId, RequestId};
 use super::scrub::Scrubber;
@@ -34,7 +36,10 @@ pub(super) struct Copies {
     stall_from: SteadyTime,
     fetching: BTreeSet<ObjectId>,
     fetched: Vec<Object>,
-    storing: Option<RequestId>,
+    /// The writes under way, each with its disk.
+    storing: BTreeMap<RequestId, (NodeId, Vec<Object>)>,
+    /// How often this node's disk has refused its copies. So other disks are tried in turn.
+    refusals: usize,
     pub scrubber: Scrubber,
     /// See [`Inventory::doubtful`].
     doubtful: Vec<CommitId>,
@@ -83,19 +88,45 @@ impl Copies {
         }
     }
 
-    pub fn handle_stored(&mut self, request: RequestId) {
-        self.storing.take_if(|storing| *storing == request);
+    pub fn handle_stored(&mut self, cx: &mut Context, request: RequestId, synced: bool) {
+        match self.storing.remove(&request) {
+            Some((node, objects)) if node == cx.me && !synced => self.pass_on(cx, objects),
+            Some((holder, objects)) if holder != cx.me && synced => {
+                let object_ids = objects.iter().map(|object| object.id).collect();
+                cx.emit(Output::Propose(Command::Copied { holder, object_ids }));
+            }
+            _ => {}
+        }
+    }
+
+    fn store(&mut self, cx: &mut Context, node: NodeId, objects: Vec<Object>) {
+        let request = cx.request(|request| Output::Store { request, node, objects: objects.clone() });
+        self.storing.insert(request, (node, objects));
+    }
+
+    /// The other nodes plan as if a listed holder had its copy. So one that cannot write it again finds it a disk.
+    fn pass_on(&mut self, cx: &mut Context, objects: Vec<Object>) {
+        let (rule, mut packs) = (CopyRule::of(&cx.cluster), BTreeMap::<_, Vec<_>>::new());
+        for object in objects {
+            let listed = cx.cluster.object(object.id).filter(|listed| listed.holders.contains(&cx.me));
+            let nodes = listed.map_or(Vec::new(), |listed| self.repairers(cx, listed, rule, Some(cx.me)));
+            if !nodes.is_empty() {
+                packs.entry(nodes[self.refusals % nodes.len()]).or_default().push(object);
+            }
+        }
+        self.refusals += 1;
+        packs.into_iter().for_each(|(node, objects)| self.store(cx, node, objects));
     }
 
     /// It is safe to call with an outdated cluster state.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
         self.scrubber.tick(cx, &self.packs);
-        if self.storing.is_some() {
+        if !self.storing.is_empty() {
             return;
         }
         if !self.fetched.is_empty() {
-            let (node, objects) = (cx.me, std::mem::take(&mut self.fetched));
-            self.storing = Some(cx.request(|request| Output::Store { request, node, objects }));
+            let objects = std::mem::take(&mut self.fetched);
+            self.store(cx, cx.me, objects);
         } else if cx.now >= self.next_survey {
             self.next_survey = cx.now + SURVEY_US;
             self.repair(cx, fetcher, budget_bytes);
@@ -123,11 +154,12 @@ impl Copies {
         self.fetching.retain(|id| stuck.contains(id));
         let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
         let rule = CopyRule::of(&cluster);
-        let (mut copied, mut started) = (Vec::new(), 0);
+        let (mut copied, mut wanted, mut started) = (Vec::new(), Vec::new(), 0);
         let was_short = std::mem::take(&mut self.short);
         let mut is_moving = was_short.is_empty();
         for object in cluster.objects() {
-            let (repairers, stalls) = (self.repairers(cx, object, rule), was_short.get(&object.id).copied());
+            let (repairers, stalls) =
+                (self.repairers(cx, object, rule, None), was_short.get(&object.id).copied());
             if repairers.is_empty() {
                 is_moving |= stalls.is_some();
             } else {
@@ -139,7 +171,14 @@ impl Copies {
             }
             if on_disk.contains(&object.key()) {
                 copied.extend((!listed).then_some(object.id));
-            } else if budget_bytes > 0 && started < REPAIRS_AT_ONCE && self.fetching.insert(object.id) {
+            } else {
+                wanted.push(object);
+            }
+        }
+        // What has been passed on must not use up the budget of a disk that stays full.
+        wanted.sort_by_cached_key(|object| rule.is_met(&self.holders(cx, object, Some(cx.me))));
+        for object in wanted {
+            if budget_bytes > 0 && started < REPAIRS_AT_ONCE && self.fetching.insert(object.id) {
                 (budget_bytes, started) = (budget_bytes.saturating_sub(object.len), started + 1);
                 fetcher.want(cx, object.id);
             }
@@ -155,14 +194,25 @@ impl Copies {
         }
     }
 
+    /// The holders that count, which the one whose disk has `failed` does not.
+    fn holders(&self, cx: &Context, object: &ObjectRef, failed: Option<NodeId>) -> SmallVec<[NodeId; 2]> {
+        holders_where(object, |node| {
+            Some(node) != failed
+                && cx.cluster.member(node).membership == Membership::Active
+                && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE_US)
+        })
+    }
+
     /// The nodes that could make a copy that is lacking, the best first. All nodes come to the same order,
     /// since it depends on the object alone, and not on where the shard is placed by now.
-    fn repairers(&self, cx: &Context, object: &ObjectRef, rule: CopyRule) -> Vec<NodeId> {
-        let counts = |node: NodeId| {
-            cx.cluster.member(node).membership == Membership::Active
-                && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE_US)
-        };
-        let holders = holders_where(object, counts);
+    fn repairers(
+        &self,
+        cx: &Context,
+        object: &ObjectRef,
+        rule: CopyRule,
+        failed: Option<NodeId>,
+    ) -> Vec<NodeId> {
+        let holders = self.holders(cx, object, failed);
         if rule.is_met(&holders) {
             return Vec::new();
         }
@@ -189,6 +239,7 @@ impl Copies {
 mod tests {
     use super::*;
     use crate::copy_rule::tests::cluster;
+    use crate::state::ClusterState;
     use crosstap_protocol::ids::ShardId;
 
     fn repairer(sites: &str, holders: &[u16], down: &[u16], down_for_us: u64) -> Option<u16> {
@@ -207,7 +258,12 @@ mod tests {
         };
         let holders = holders.iter().copied().map(NodeId).collect();
         copies
-            .repairers(&cx, &Object::new(id, Default::default()).to_ref(holders), CopyRule::of(&cx.cluster))
+            .repairers(
+                &cx,
+                &Object::new(id, Default::default()).to_ref(holders),
+                CopyRule::of(&cx.cluster),
+                None,
+            )
             .first()
             .map(|node| node.0)
     }
@@ -258,6 +314,52 @@ mod tests {
             panic!("nothing is stored")
         };
         assert_eq!((node, &objects[0].bytes), (NodeId(1), &object.bytes));
+    }
+
+    #[test]
+    fn a_holder_that_cannot_write_its_copy_again_passes_it_on_until_another_node_has_it() {
+        let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
+        let mut state = ClusterState { shards: cx.cluster.shards.clone(), ..cluster("abbb") };
+        // Where the object is stored in one round, if only the given node has room, and who is then named as a holder.
+        let mut round = |state: &ClusterState, roomy: u16| {
+            let (fetcher, mut tried, mut named) = (&mut Fetcher::default(), Vec::new(), Vec::new());
+            (cx.cluster, cx.now) = (state.clone().into(), cx.now + SURVEY_US);
+            copies.tick(&mut cx, fetcher, 100);
+            copies.handle_fetched(&object);
+            copies.tick(&mut cx, fetcher, 100);
+            while let Some(output) = cx.outputs.pop_front() {
+                match output {
+                    Output::Store { request, node, .. } => {
+                        tried.push(node.0);
+                        copies.handle_stored(&mut cx, request, node.0 == roomy);
+                    }
+                    Output::Propose(Command::Copied { holder, object_ids }) => {
+                        assert_eq!(object_ids, [object.id]);
+                        named.push(holder.0);
+                    }
+                    _ => {}
+                }
+            }
+            (tried, named)
+        };
+        assert_eq!(round(&state, 1), (vec![1], vec![]));
+        assert_eq!(round(&state, 2), (vec![1, 3], vec![]), "it stays on one disk");
+        assert_eq!(round(&state, 2), (vec![1, 2], vec![2]));
+        state.apply(&Command::Copied { holder: NodeId(2), object_ids: vec![object.id] });
+        assert_eq!(round(&state, 2), (vec![1], vec![]));
+    }
+
+    #[test]
+    fn a_copy_that_was_passed_on_is_fetched_again_only_after_those_that_are_short() {
+        let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
+        let mut state = ClusterState { shards: cx.cluster.shards.clone(), ..cluster("abb") };
+        let chain = &mut std::sync::Arc::make_mut(&mut state.shards[0]).chain;
+        chain.push(chain[0].clone());
+        chain[0].object.holders.push(NodeId(2));
+        chain[1].object.id.commit.sequence += 1;
+        cx.cluster = state.into();
+        copies.repair(&mut cx, &mut Fetcher::default(), 1);
+        assert!(matches!(cx.outputs.make_contiguous(), [Output::Fetch { key, .. }] if key.id != object.id));
     }
 
     #[test]

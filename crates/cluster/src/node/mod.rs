@@ -225,7 +225,7 @@ impl Node {
             Input::Damaged { pack, object_id } => self.copies.handle_damaged(pack, object_id),
             Input::Scrubbed => self.copies.scrubber.handle_scrubbed(now),
             Input::Stored { request, synced } => {
-                self.copies.handle_stored(request);
+                self.copies.handle_stored(cx, request, synced);
                 self.commit.iter_mut().for_each(|commit| commit.handle_stored(cx, request, synced));
                 self.drive_commit();
             }
