@@ -24,8 +24,14 @@ Neither had a late record in those runs.
 `a_node_that_has_not_heard_of_its_fencing_…` in `crates/cli` is expected to fail. There no other node answers, so the node sees just what it would if they had died and the sink were back. It must publish then, since its copy
 may be the last. Only an answer before each write would close this, and a cluster without a quorum could then not empty its outbox.
 
-**Cost.** Each boot holds the other nodes' uploads for a round trip, or for some seconds if most of them hang. A node that most others do not remember still needs a write and a read, and a sink whose reads are
-cached can end it then, as at a start. A mount that is swapped under running nodes within 5 s goes unnoticed, now also by a node that was fenced meanwhile. The wire changes.
+Two more are open. Its fixer found both by reading, and their tests in `review_tests.rs` are expected to fail. Neither fix below has been tried.
+- **Cached reads.** A node that most others do not remember, as at a start, needs a write and a read. If the others' mounts twice show its earlier mark, it exits although its sink is theirs. Nothing is lost.
+  The answers are those of a wrong sink, which must end a node at its start. A new file name for each mark would get past most caches, but changes the sink's layout. See `cached_reads_do_not_end_a_node_…`.
+- **A mount that is swapped for a copy of the sink within 5 s,** under a running node, goes unnoticed, and that node publishes to the copy. The copy has the marker and every mark, and the others remember the node.
+  0.5.0 noticed it if the node was fenced meanwhile, at the price above. Only a new mark that is read back by others shows it, and one before every upload would double a slow store's delay.
+  See `a_mount_that_is_swapped_for_a_copy_…`.
+
+**Cost.** Each boot holds the other nodes' uploads for a round trip, or for some seconds if most of them hang. The wire changes.
 
 **Tests.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails without a new mark. `a_node_that_returns_before_it_is_fenced_…` was an expected failure, and passes unchanged.
 The others are in `crates/node/src/sink/review_tests.rs`. Three of them fail if the old behaviour is put back, and two guard against a review that is too strict or too lax.

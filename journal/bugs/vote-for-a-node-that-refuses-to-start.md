@@ -9,7 +9,10 @@ With three voters of which one was dead, all then needed `--force-vote`. Up to 7
 
 **Fix.** A node gets a vote only while it is `up`, which it asks for after those checks.
 
-**Not covered.** A node whose sink is away at its start boots without the check. If that sink later proves to be a wrong one, it exits as any voter can fail.
+**Not a bug.** A node whose sink is away at its start boots without the check, and gets its vote. It then runs, votes and holds copies like any other, and publishes nothing. If that sink later proves
+to be a wrong one, it exits and says why. That is the failure of one node: no packet is lost, and three voters or more go on. Two voters stop at any failure, as the manual says.
+Holding the vote back would break a promise instead: a dead voter could not be replaced during an outage of the sink.
+`a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix` tests the late check.
 
 **Cost.** A new voter counts one commit later.
 

@@ -184,6 +184,65 @@ async fn a_write_that_lasted_while_the_others_moved_does_not_count() {
     assert!(nodes.old("file").exists());
 }
 
+/// Peers whose next reads of a mark, this many, give an earlier one.
+struct Cached(Direct, usize);
+
+impl Witnesses for Cached {
+    fn ask(
+        &mut self,
+        node: &NodeSpec,
+        question: Question,
+        limit: Duration,
+    ) -> BoxFuture<'static, Option<Answer>> {
+        if matches!(question, Question::Read(_)) && self.1 > 0 {
+            self.1 -= 1;
+            return Box::pin(async { Some(Answer { sees_mark: false, is_sure: true }) });
+        }
+        self.0.ask(node, question, limit)
+    }
+}
+
+/// An open bug: see journal/bugs/sink-moved-while-a-node-is-away.md.
+#[tokio::test]
+#[should_panic(expected = "a node with the right sink has exited")]
+async fn cached_reads_do_not_end_a_node_that_the_others_do_not_remember() {
+    let mut nodes = Nodes::start(3).await;
+    nodes.exit.abort();
+    let (state, peers) = (Arc::new(nodes.cluster.clone()), Direct("n0".into(), nodes.running.clone()));
+    let exit = tokio::spawn(nodes.me.clone().watch(move || state.clone(), Cached(peers, 6), Duration::MAX));
+    nodes.restart(1..3, "old").await;
+    let mark = nodes.me.0.mark.load(Relaxed);
+    nodes.learn_of_fencing();
+    until("it doubts its sink", || nodes.me.0.mark.load(Relaxed) != mark).await;
+    until("it has decided", || exit.is_finished() || nodes.me.may_publish()).await;
+    assert!(!exit.is_finished(), "a node with the right sink has exited");
+}
+
+/// An open bug: see journal/bugs/sink-moved-while-a-node-is-away.md.
+#[tokio::test]
+#[should_panic(expected = "it publishes to a copy that no other node has")]
+async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records() {
+    let mut nodes = Nodes::start(3).await;
+    let [own, theirs, copy] = ["old", "theirs", "copy"].map(|name| nodes.dir.path().join(name));
+    std::os::unix::fs::symlink(&own, &theirs).unwrap();
+    nodes.restart(1..3, "theirs").await;
+    let mut peers = Direct("n0".into(), nodes.running.clone());
+    for other in &nodes.cluster.members[1..] {
+        assert!(peers.ask(&other.spec, nodes.me.question(), LIMIT).await.unwrap().sees_mark);
+    }
+    assert!(std::process::Command::new("cp").arg("-a").args([&own, &copy]).status().unwrap().success());
+    fs::remove_file(&theirs).unwrap();
+    fs::rename(&own, &theirs).unwrap();
+    fs::rename(&copy, &own).unwrap();
+    let (mark, began) = (nodes.me.0.mark.load(Relaxed), Instant::now());
+    nodes.learn_of_fencing();
+    while nodes.me.0.mark.load(Relaxed) == mark {
+        assert!(!nodes.publishes().await, "it publishes to a copy that no other node has");
+        assert!(began.elapsed() < LIMIT, "it neither publishes nor asks");
+        tokio::task::yield_now().await;
+    }
+}
+
 /// Peers that never answer. It passes on how long each question may take.
 struct Limits(tokio::sync::mpsc::UnboundedSender<Duration>);
 
