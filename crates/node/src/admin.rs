@@ -109,14 +109,15 @@ async fn refusal_of(
         return Ok(risk);
     }
     let cluster = cluster();
-    match holders::first_running(holders::down(&cluster, &command.change), tls).await {
-        Some(NodeSpec { name, address, .. }) => Ok(Some(format!(
+    let running = holders::first_running(holders::down(&cluster, &command.change), tls).await;
+    let reason = running.map(|NodeSpec { name, address, .. }| {
+        format!(
             "node {name} runs at {address} and may have that data, so nothing was abandoned; see its log for why \
              it has not joined, or stop it"
-        ))),
-        // The calls can take seconds.
-        None => risk_of(command, node).await,
-    }
+        )
+    });
+    // The calls can take seconds.
+    Ok(risk_of(command, node).await?.or(reason))
 }
 
 /// The same, by what the node's logic knows.
