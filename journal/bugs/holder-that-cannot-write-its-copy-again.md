@@ -14,4 +14,6 @@ It takes the candidates in turn. Pieces that are short are fetched before those 
 
 **Cost.** A write that fails once can give a piece one copy more than it needs. Two listed holders that have both lost a piece and both refuse writes count each other, until either disk is mended.
 
+**Measured.** One of four nodes lost its pieces and had a full disk. 0.5.0 still had 20 pieces short after 27 s, and the fix none after 12 s.
+
 **Tests.** `a_holder_that_cannot_write_its_copy_again_…` in `crates/cluster` was seen to fail first. `a_copy_that_was_passed_on_…` tests the order.

@@ -11,6 +11,12 @@ If only one node's writes hung, it kept a thread and a whole file for each: 264 
 A write only borrows its file, so giving it up frees the memory. Its thread stays. So the limit doubles up to a minute, and is then an eighth of the time that the sink has hung, which costs about
 55 threads for a day. At 256 the node makes no more requests, and says to restart it. The leader's upkeep has one thread, and starts anew when a hang ends.
 
+An independent tester of the fix saw in the code that reads of other nodes' marks were left out. A node that cannot confirm its sink asks every 30 s, which would have used up the 256 threads in two hours.
+No mark is read during a hang now. `no_thread_is_spent_on_other_nodes_marks_…` was seen to fail first.
+
+**Suspected** by that tester, and not reproduced: a hang that catches a request of the upkeep and no other starts no new upkeep. Health samples and roll-ups would stop until the leader changes.
+A dead mount is no such case unless it is replaced within a second, since the directory is probed that often.
+
 **Cost.** A file is copied once more, 256 KiB at a time. A replaced mount is found only when the present limit is over. A directory that turns slower than 10 s a write is taken to be down until the limit has caught up.
 
 **Measured.** The first case empties its outbox within 21 s of the repair, with a warning on every node. In the second the node peaks at 71 MiB, and has 39 threads after 200 s.
