@@ -31,7 +31,9 @@ Two more are open. Its fixer found both by reading, and their tests in `review_t
   0.5.0 noticed it if the node was fenced meanwhile, at the price above. Only a new mark that is read back by others shows it, and one before every upload would double a slow store's delay.
   See `a_mount_that_is_swapped_for_a_copy_…`.
 
-**Cost.** Each boot holds the other nodes' uploads for a round trip, or for some seconds if most of them hang. If all others die within that round trip, the uploads wait until one is back; nothing can be committed then either. The wire changes.
+**Cost.** Each boot holds the other nodes' uploads for a round trip, or for some seconds if most of them hang. If all others die within that round trip, the uploads wait until one is back; `crosstap_node_sink_up` stays 1 meanwhile.
+That is meant: the boot may have been on another sink, and a cluster with one running node of several commits nothing, so its records are late anyway. `a_node_that_hears_of_a_boot_and_then_from_nobody_…` tests it.
+The wire changes.
 
 **Tests.** `a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns` in `crates/cli` fails without a new mark. `a_node_that_returns_before_it_is_fenced_…` was an expected failure, and passes unchanged.
 The others are in `crates/node/src/sink/review_tests.rs`. Three of them fail if the old behaviour is put back, and two guard against a review that is too strict or too lax.

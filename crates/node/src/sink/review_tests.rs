@@ -184,6 +184,20 @@ async fn a_write_that_lasted_while_the_others_moved_does_not_count() {
     assert!(nodes.old("file").exists());
 }
 
+#[tokio::test]
+async fn a_node_that_hears_of_a_boot_and_then_from_nobody_publishes_once_another_answers() {
+    let mut nodes = Nodes::start(2).await;
+    nodes.running.lock().unwrap().remove("n1");
+    nodes.learn_of_boot();
+    assert!(!nodes.publishes().await, "the other may have booted on another sink");
+    nodes.restart(1..2, "old").await;
+    let began = Instant::now();
+    while !nodes.publishes().await {
+        assert!(began.elapsed() < LIMIT, "it never publishes again");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
 /// Peers whose next reads of a mark, this many, give an earlier one.
 struct Cached(Direct, usize);
 
