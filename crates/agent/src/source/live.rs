@@ -10,6 +10,7 @@ use crosstap_capture::{DropReport, Interface, InterfaceOptions, Repair, Round};
 use crosstap_clock::wall_us;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
+use crosstap_slice::Grid;
 use parking_lot::Mutex;
 
 use super::Slicing;
@@ -244,6 +245,8 @@ impl LiveFeed {
         }
         self.had_traffic = pace.ended_near(self.guard.last_frame_us());
         self.holdback.handle_time(now_us);
+        // A frame must not take the watermark ahead of where a silence would have it, since it would then stand.
+        self.holdback.trail(if is_busy { 0 } else { PIPE_DELAY_US }, Grid::new(slicing.step_us));
         self.advance(time_us);
     }
 

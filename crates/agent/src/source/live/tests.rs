@@ -107,6 +107,29 @@ fn a_pipes_heartbeats_ask_for_its_delay_unless_it_is_busy_and_its_frames_flow() 
     assert_eq!(tap.heartbeat().source_delay_us, 2 * SECOND, "just fallen silent");
 }
 
+/// The nodes count a longer stand against `max-lag`, if the agent is then paused.
+#[test]
+fn a_quiet_pipes_watermark_stands_for_only_a_batch_and_a_round_after_a_frame() {
+    for frame_ms in (10_000..12_000).step_by(400) {
+        let mut tap = Tap::start();
+        tap.run_pipe(0..6000, None);
+        let watermarks_us = Vec::from_iter((6000..20_000).step_by(20).map(|ms| {
+            tap.run_pipe(ms..ms + 20, (ms == frame_ms).then_some(0));
+            tap.feed.shared.state.lock().buffer.captured_us()
+        }));
+        let stands_ms = watermarks_us.chunk_by(u64::eq).map(|rounds| 20 * rounds.len());
+        let longest_ms = stands_ms.max().unwrap();
+        assert!(longest_ms <= 2020, "it stood for {longest_ms} ms after a frame at {frame_ms}");
+    }
+}
+
+#[test]
+fn a_busy_pipes_batches_leave_at_once() {
+    let mut tap = Tap::start();
+    tap.run_pipe(0..10_100, Some(0));
+    assert_eq!(tap.feed.shared.state.lock().buffer.captured_us(), clocks(10_000).wall_us);
+}
+
 #[test]
 fn a_cards_heartbeats_ask_for_the_time_that_its_batches_wait_for_its_counters() {
     let mut tap = Tap::start();
