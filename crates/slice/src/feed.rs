@@ -42,7 +42,7 @@ struct Intake {
     /// Those of the last packet.
     stations: Stations,
     /// Of the packets that came in a mirror's tunnel.
-    mirrored: Option<Activity>,
+    mirrored: Option<(Darkness, Activity)>,
     /// When the host that such a tunnel leads to last had a packet of its own that did not count as a frame.
     collectors_us: u64,
 }
@@ -64,7 +64,10 @@ impl Intake {
         self.stations.note(frame.link_type, frame.data);
         if self.stations.are_mirrored() {
             let connection = Activity::connection(&packet.flow);
-            self.mirrored.get_or_insert_default().note(connection, &packet.brief, frame.time_us);
+            let (darkness, activity) =
+                self.mirrored.get_or_insert_with(|| (Darkness::new(), Activity::default()));
+            darkness.handle_frame(frame.time_us, true, activity);
+            activity.note(connection, &packet.brief, frame.time_us);
         }
         if restamped {
             self.counters.restamped += 1;
@@ -313,13 +316,17 @@ impl<C: Cutter> Feed<C> {
         is_packet.then_some(parsed)
     }
 
-    /// Whether it is TCP of the host that a mirror is tunnelled to, and the mirror's own connections were busy at the
+    /// Whether it is TCP of the host that a mirror is tunnelled to, and the mirror was steady and busy by itself at the
     /// last frame. It then says nothing of the mirror.
     #[inline(always)]
     fn is_beside_busy_mirror(&self, frame: &Frame) -> bool {
         self.intake.stations.are_mirrored()
             && self.intake.stations.is_collectors_tcp(frame)
-            && self.intake.mirrored.as_ref().is_some_and(|mirrored| self.darkness.is_busy(mirrored))
+            && self
+                .intake
+                .mirrored
+                .as_ref()
+                .is_some_and(|(own, activity)| own.is_busy(activity) && self.darkness.is_busy(activity))
     }
 
     #[inline(always)]

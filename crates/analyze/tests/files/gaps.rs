@@ -483,9 +483,13 @@ fn what_a_host_says_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mi
 }
 
 fn in_erspan(inner: &Frame) -> Frame {
+    in_tunnel(47, &[0, 0, 0x88, 0xbe], inner)
+}
+
+fn in_tunnel(protocol: u8, header: &[u8], inner: &Frame) -> Frame {
     let mut data = inner.data.clone();
     data.resize(inner.wire_len as usize, 0);
-    let data = over_ip(1, 47, &[&[0, 0, 0x88, 0xbe][..], &data].concat());
+    let data = over_ip(1, protocol, &[header, &data].concat());
     Frame { time_us: inner.time_us, is_clients: true, wire_len: data.len() as u32, data }
 }
 
@@ -515,6 +519,44 @@ fn a_hosts_own_tcp_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mir
     assert!(is_dark((9..18).map(ssh).collect()), "the host's own TCP passes for the mirror");
 }
 
+/// Whether a mirror that is dark for 5 s has a gap, though its host sends these packets meanwhile.
+fn is_dark_beside(wrap: impl Fn(&Frame) -> Frame, own: impl Fn(i64) -> Frame) -> bool {
+    let frames = downloads(1000, 10_000, 20);
+    let [before, after] = [0..4, 9..11].map(|span| Vec::from_iter(during(&frames, span).iter().map(&wrap)));
+    assert!(has_gap(&[&before, &after]), "it has no gap even beside a silent host");
+    has_gap(&[&before, &Vec::from_iter((9..18).map(own)), &after])
+}
+
+/// An open bug, like the next two: see journal/bugs/hosts-own-frames.md.
+#[test]
+#[should_panic(expected = "the host's own TCP passes for the mirror")]
+fn a_hosts_tcp_from_another_address_does_not_end_its_mirrors_gap() {
+    const SOURCE_ADDRESS_END: usize = 29;
+    let own = |at| {
+        let mut frame = ssh(at);
+        frame.data[SOURCE_ADDRESS_END] = 7;
+        frame
+    };
+    assert!(is_dark_beside(in_erspan, own), "the host's own TCP passes for the mirror");
+}
+
+#[test]
+#[should_panic(expected = "the host's own TCP passes for the mirror")]
+fn a_hosts_tcp_beside_vxlan_does_not_end_its_mirrors_gap() {
+    let in_vxlan = |inner: &Frame| {
+        let udp = [9999, 4789, 16 + inner.wire_len as u16, 0].map(u16::to_be_bytes).concat();
+        in_tunnel(17, &[&udp[..], &[8, 0, 0, 0, 0, 0, 1, 0]].concat(), inner)
+    };
+    assert!(is_dark_beside(in_vxlan, ssh), "the host's own TCP passes for the mirror");
+}
+
+#[test]
+#[should_panic(expected = "the host's own TCP passes for the mirror")]
+fn a_hosts_tcp_beside_plain_gre_does_not_end_its_mirrors_gap() {
+    let in_gre = |inner: &Frame| in_tunnel(47, &[0, 0, 0x65, 0x58], inner);
+    assert!(is_dark_beside(in_gre, ssh), "the host's own TCP passes for the mirror");
+}
+
 #[test]
 fn a_hosts_own_tcp_all_along_makes_a_tunnelled_mirror_dark_only_if_that_stops_in_mid_flight() {
     let frames = Vec::from_iter(downloads(600, 10_000, 20).iter().map(in_erspan));
@@ -524,6 +566,16 @@ fn a_hosts_own_tcp_all_along_makes_a_tunnelled_mirror_dark_only_if_that_stops_in
         assert!(!has_gap(&[&frames, &own]), "its connections have ended");
         assert!(has_gap(&[&during(&frames, 0..4), &own]));
     }
+}
+
+#[test]
+fn a_hosts_steady_tcp_does_not_make_a_mirrors_bursts_steady() {
+    let frames = downloads(1000, 10_000, 20);
+    let own = (0..15 * SECOND).step_by(100_000).map(|us| Frame { time_us: START_US + us, ..ssh(0) });
+    let [first, second] =
+        [4..5, 9..10].map(|span| Vec::from_iter(during(&frames, span).iter().map(in_erspan)));
+    assert!(!has_gap(&[&first, &second]));
+    assert!(!has_gap(&[&first, &second, &Vec::from_iter(own)]));
 }
 
 #[test]
