@@ -27,7 +27,8 @@ impl Holdback {
     pub fn trail(&mut self, trail_us: u64, grid: Grid) {
         self.trail_us = trail_us;
         let line_us = grid.floor(self.heard_us.saturating_sub(trail_us));
-        let spans_line = |batch: &&mut Batch| trail_us > 0 && batch.from_us < line_us && line_us < batch.to_us;
+        let spans_line =
+            |batch: &&mut Batch| trail_us > 0 && batch.from_us < line_us && line_us < batch.to_us;
         if let Some(batch) = self.held.front_mut().filter(spans_line) {
             let from_us = std::mem::replace(&mut batch.from_us, line_us);
             let quiet = Batch { from_us, to_us: line_us, lossy: batch.lossy, slices: Vec::new() };

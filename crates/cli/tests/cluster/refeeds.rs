@@ -3,10 +3,21 @@
 use std::fs;
 use std::time::Duration;
 
+use crosstap_export::Labels;
+
 use crate::harness::*;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PCAP_HEADER_BYTES: usize = 24;
+
+fn word(pcap: &[u8], at: usize) -> usize {
+    u32::from_le_bytes(pcap[at..at + 4].try_into().unwrap()) as usize
+}
+
+fn frame_starts(pcap: &[u8]) -> impl Iterator<Item = usize> {
+    let next = |&at: &usize| Some(at + 16 + word(pcap, at + 8)).filter(|&next| next < pcap.len());
+    std::iter::successors(Some(PCAP_HEADER_BYTES), next)
+}
 
 /// Writes `1.pcap` and `2.pcap` in the rig's directory. The first ends after the first frame of that second.
 fn rotation(rig: &Rig, second: usize) {
@@ -14,10 +25,8 @@ fn rotation(rig: &Rig, second: usize) {
     let profile = format!("demo,taps=1,pps=4k,packets=20,established=50,seed=1,duration={}s", second + 3);
     succeed(crosstap(&format!("gen {profile} --out")).arg(out.path()));
     let bytes = fs::read(&captures(out.path())[0]).unwrap();
-    let word = |at: usize| u32::from_le_bytes(bytes[at..at + 4].try_into().unwrap()) as usize;
-    let mut frames = std::iter::successors(Some(PCAP_HEADER_BYTES), |&at| Some(at + 16 + word(at + 8)));
-    let last = frames.find(|&at| word(at) == word(PCAP_HEADER_BYTES) + second).unwrap();
-    let (earlier, later) = bytes.split_at(last + 16 + word(last + 8));
+    let is_earlier = |&at: &usize| word(&bytes, at) != word(&bytes, PCAP_HEADER_BYTES) + second;
+    let (earlier, later) = bytes.split_at(frame_starts(&bytes).skip_while(is_earlier).nth(1).unwrap());
     fs::write(rig.dir.path().join("1.pcap"), earlier).unwrap();
     fs::write(rig.dir.path().join("2.pcap"), [&bytes[..PCAP_HEADER_BYTES], later].concat()).unwrap();
 }
@@ -58,4 +67,31 @@ fn packets_that_a_finished_feed_had_too_are_not_spooled_as_lost() {
     rig.cluster.wait_until_finished().unwrap();
     fail_with(&mut rig.command("tap --name a --spool spool --read 1.pcap 2.pcap"), "packets were refused");
     assert!(spools(&rig, ".lost.spool") == 0 && spools(&rig, ".doubtful.spool") > 0);
+}
+
+/// An open bug: see journal/bugs/counted-packets-in-a-lost-spool.md.
+#[test]
+#[should_panic(expected = "a gap, though no packet is missing")]
+fn a_rotation_that_has_grown_and_is_fed_again_has_no_needless_gap() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    rotation(&rig, 4);
+    // The first file's last frame goes to the second, so that no batch has frames of both.
+    let paths = ["1.pcap", "2.pcap"].map(|name| rig.dir.path().join(name));
+    let [first, second] = paths.each_ref().map(|path| fs::read(path).unwrap());
+    let (earlier, last) = first.split_at(frame_starts(&first).last().unwrap());
+    let (header, later) = second.split_at(PCAP_HEADER_BYTES);
+    fs::write(&paths[0], earlier).unwrap();
+    fs::write(&paths[1], [header, last, later].concat()).unwrap();
+
+    let counted = printed_counter(&succeed(&mut rig.command("tap --name a --read 1.pcap")), "counted");
+    rig.cluster.wait_until_finished().unwrap();
+    let again = fail_with(&mut rig.command("tap --name a --read 1.pcap 2.pcap"), "packets were refused");
+    rig.cluster.wait_until_finished().unwrap();
+    assert_eq!(printed_counter(&again, "refused"), counted);
+    let records = read(&rig.sink(), &mut Labels::default());
+    assert_eq!(sightings(&records), counted + printed_counter(&again, "counted"));
+    assert!(
+        records.iter().all(|record| record.missing_taps.is_empty()),
+        "a gap, though no packet is missing"
+    );
 }
