@@ -8,6 +8,10 @@
 
 **Fix.** What is refused for being older than the feed is doubtful if the tap has had any other feed.
 
-**Cost.** Traffic that is merely too old for such a tap is doubtful too, since the cluster does not remember which time each feed had. For the same reason the new feed still has a gap where it goes on.
+**Cost.** Traffic that is merely too old for such a tap is doubtful too, since the cluster does not remember which time each feed had.
+
+**Still open.** For the same reason the new feed has a gap where it goes on, even if the earlier one had all that was refused. Without that gap, records [were whole that lacked packets](refused-start-of-a-recording.md).
+Equal times would not prove equal packets, so the cluster would have to store what each feed has had. That is a new stored format, and was not tried. Feed only the new files.
 
 **Tests.** `refeeds::packets_that_a_finished_feed_had_too_…` in `crates/cli` failed before the fix.
+`refeeds::a_rotation_that_has_grown_…` is expected to fail.

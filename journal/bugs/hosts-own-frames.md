@@ -34,9 +34,17 @@ if the connections in the tunnel were busy by themselves. They have a table of a
 Two attempts had failed. Ignoring all plain TCP would make an ordinary link dark for good when an ERSPAN session that crosses it ends. Without the second table, the host's open
 connections made a mirror look busy whose own had all ended: 546 of 801 sound records were partial.
 
-The host's packets close the batches, so the gap begins at the last of them before the darkness is known, up to 3 s late. The host's TCP from another address still counts, and so does
-any beside VXLAN or plain GRE. Those are the frames of a link that carries a tunnel and other traffic. The speed was not measured.
+The host's packets close the batches, so the gap begins at the last of them before the darkness is known, up to 3 s late. The speed was not measured.
+
+**That fix caused a bug**, which an independent tester of the fix found before it was released. The host's TCP still made the traffic steady, so a mirror with bursts was dark after each: 180 of 180 sound records were partial.
+The tunnel's packets must now be steady by themselves too.
+
+**Still open.** The host's TCP from another address hides a dark mirror, and so does any beside VXLAN or plain GRE. No rule on the frames can end that. The first capture is also that of a link on which
+an ERSPAN session ends while others talk on. The second is also that of a tunnel's endpoint whose guests fall silent while it talks on. Neither is dark, and a gap there would last until the tunnel's next packet, which may never come.
+Capture only the tunnel.
 
 ## Tests
 `gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…`, `gaps::what_a_host_says_beside_the_tunnel_…` (which failed on the old code) and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.
 `gaps::a_hosts_own_tcp_beside_the_tunnel_…` was an expected failure. `gaps::a_hosts_own_tcp_all_along_…` and `gaps::a_link_is_not_dark_when_…` guard against the two attempts.
+`gaps::a_hosts_steady_tcp_…` failed with the first form of the fix.
+`gaps::a_hosts_tcp_from_another_address_…`, `gaps::a_hosts_tcp_beside_vxlan_…` and `gaps::a_hosts_tcp_beside_plain_gre_…` are expected to fail.

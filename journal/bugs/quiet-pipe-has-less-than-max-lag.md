@@ -20,13 +20,27 @@ since part of its backlog is excused anyway. A busy pipe then asked for no allow
 A busy pipe now asks for its latest frame's age, which is nothing while frames flow. After 6 s of silence, 0.5.0 refused packets in two of five runs and the fix in none of five.
 `a_busy_pipe_that_has_just_fallen_silent_…` was an expected failure.
 
-**Still open.** In the first 5 s of its silence a busy pipe holds its watermark, until it knows whether it is [dark](../dark-mirrors.md). A pause that begins then has that much less of `max-lag`:
-after 3 and 4 s of silence, one of 23 s still had packets refused. The cluster has been waiting since the hold began, and `max-lag` is set to end a wait just before busy connections look silent.
-A longer wait would split those, and not holding the watermark would leave records whole that a dark mirror has cut short.
+**And a quiet pipe that had just had a frame**, as another tester of the fixes found. The frame took its watermark to the present, where it stood for up to 4 s. A pause of 21.8 s that began then had all its packets refused.
+The agent of a pipe that is not busy now holds each batch until 2 s after its end, so the watermark trails evenly. Pauses of 21.8 and 22.7 s refuse none of 45 packets, and 0.5.0 refused all.
+Records come up to 2 s later for it, and an agent that is killed takes up to 2 s more of its capture with it, which is a gap.
+
+**Still open.** In the first 5 s of its silence a busy pipe holds its watermark, until it knows whether it is [dark](../dark-mirrors.md). A pause that begins then has that much less of `max-lag`.
 `a_tap_that_is_paused_while_it_judges_a_silence_…` in `crates/cluster` is expected to fail.
 
-A tester of the fixes found the same on a quiet pipe. A frame takes its watermark to the present, where it stands for up to 4 s. A pause of 21.8 s that began then had all its packets refused.
-To a node both are a watermark that has stood while heartbeats came. Dating the stop from the last heartbeat would end this for the quiet pipe, and lengthen those waits by up to 3 s. It was not tried.
+**The attempt** had nodes excuse up to 3 s for which a watermark stood while heartbeats came. It was run on three nodes, with a pause that began 3.85 s into the silence, beside a tap with 20 busy connections:
+
+| | Pause | Refused | Records of those 20 |
+|---|---|---|---|
+| 0.5.0 | 23 s | 42 | 20 |
+| the attempt | 23 s | 0 | 40 |
+| 0.5.0 | 26 s | 45 | 20 |
+| the attempt | 26 s | 42 | 40 |
+
+Deadlines run from when the hold began, and `max-lag` is set to end a wait just before busy connections are due. So the attempt saved one tap's packets from the spool, and cut every open connection
+of the other in two, [against a promise](../../docs/promises.md#while-a-tap-is-waited-for). It was undone.
+
+Not holding the watermark would leave records whole that a dark mirror has cut short. What is left is to have every busy pipe trail by 5 s all the time. That would delay all records by as much,
+and ask for the allowance that made L9 worse. It was not built.
 
 **Cost.** A number more in each heartbeat. A quiet pipe or a card that is heard, and keeps falling behind, is given up on up to 3 s later. A node that has restarted and has not heard the tap
 does not know its delay. The pause is still [a gap](drops-behind-a-backlog.md). No real network card was tried.
@@ -34,4 +48,5 @@ does not know its delay. The pause is still [a gap](drops-behind-a-backlog.md). 
 **Tests.** `a_tap_whose_source_makes_it_trail_is_waited_for_…` in `crates/cluster` failed on the old code. `pipe_pace::tests::a_quiet_pipes_agent_can_stall_…` in `crates/agent` checks that what a pipe asks for covers every round until its watermark moves again, and was seen to fail with 0 and 1.9 s.
 Its first form allowed for nothing, and could pass only if a pipe's frames were waited for half as long. Its second added the 3 s itself, so it passed whatever the pipe asked for.
 `a_pipes_heartbeats_ask_for_its_delay_…` and `a_cards_heartbeats_ask_…` were seen to fail if a pipe, a card or the heartbeat says 0, or if a busy pipe asks too.
+`a_quiet_pipes_watermark_stands_…` failed on the old code.
 No test opens a real card, so none checks that the capture passes its delay to the feed.

@@ -13,11 +13,18 @@ even send it.
 Turned down: a gap at every reopening would mark a sound replay that begins a minute later.
 
 **Still open.** The packets are still refused. The agent says so and fails, and they are in its spool. Give all files of a rotation to one agent.
-Three ways to count them were rejected on paper, and none was built:
+
+**The attempt** opened the last step again: a new feed set every shard's position back by a step, and had it loaded anew. At first nothing changed, since the agent was
+answered from the old position before the shards were reloaded. With those answers withheld, all 10,980 packets of two files were counted and no record was partial, with one tap and with two.
+
+But a folder that was fed again after it had grown had that step counted twice: 11,100 packets in the records. A shard knows only which steps it has had. To tell the two cases apart,
+the cluster state would have to keep each tap's last end through a new run, and each agent give its first packet's time. That is a new stored format. Answers from the old position
+could also still reach an agent, which never lets a position go back. Counting twice is worse than a refusal, so it was undone.
+
+Two more ways were rejected on paper:
 
 | | Why not |
 |---|---|
-| Open the last step again | Answers are by step, and that step's has been committed. A shard's position would have to go back, on which failover and every ack rely. |
 | Leave the last step open | The first agent would have no answer for it, and the run no end, until a file comes that may never come. |
 | Stamp them with the next step's start | Their times would be false, and the same file would no longer make the same batches, on which resuming relies. |
 
