@@ -38,7 +38,8 @@ Connections that were always one-way do not count. ACKs that move on to a path w
 In 94 generated sets with a clean move, no count of partial records changed. Both `ends::acks_that_come_back_…` were seen to fail first.
 
 **Open: needless gaps of a large move.** Any connection with untapped data makes it a gap, though it never passed the tap: a new one on the uncaptured link looks the same. Comparing their share before and after would
-miss a return of few connections, and was not tried. A long pipe cannot be read again to find out. `ends::a_large_move_is_no_gap_beside_…` are expected to fail.
+miss a return of few connections, and was not tried. A long pipe cannot be read again to find out. And if the new tap's capture stops over a second before the others,
+the bytes that it lacks are a gap of the old tap too, from the move on. `ends::a_large_move_is_no_gap_beside_…` are expected to fail.
 
 **Cost.** One more reading, only where captures start or end apart. With the one for [clock steps](clock-steps-that-hide.md), 180 MB of which one file was cut took 1.3 to 1.6 s of CPU, not 0.9 s.
 Of 50 generated sets in which all of a tap's traffic moves to another that is in use, 11 more than before have a gap.

@@ -18,6 +18,7 @@ Empty `.pcap.gz` files were not refused. And a tap was refused for one day's fol
 The mending then refused a folder of `.pcap.sha256` files, as that tester found. Only a compression's ending is passed over now. `grouping::a_folder_of_checksums_…` was seen to fail first.
 
 **Cost.** A link that is idle for a whole period, in which `tcpdump -G` writes no file, has a needless gap. Those are the bytes of a missing file, so `rotations::a_link_that_is_idle_for_a_whole_period_…` is expected to fail.
+Of the lab captures in files of 1 s, two that were whole have such gaps. In files of 2 to 10 s none has more marks.
 A hole still passes among fewer than four files, or files of uneven length, unless the traffic shows it. So does an unnamed folder of empty files that is named like a date.
 
 **Tests.** In `crates/analyze`: `rotations::…` and `grouping::a_tap_whose_folder_…`, one for each row, each seen to fail without its fix.

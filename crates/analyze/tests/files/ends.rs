@@ -520,6 +520,21 @@ fn a_large_move_is_no_gap_beside_a_path_without_a_tap() {
 /// An open bug: see journal/bugs/ends-among-short-connections.md.
 #[test]
 #[should_panic(expected = "a complete capture has a gap")]
+fn a_large_move_is_no_gap_beside_a_new_tap_that_stops_early() {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, 14_000, 1_000);
+    let (clients, servers) = split(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]));
+    let (b, c) = (during(&servers, 0..7), during(&servers, 7..11));
+    let run = Folder::of(&[("a", pcap(&clients)), ("b", pcap(&b)), ("c", pcap(&c))]).run("a b c");
+    assert!(run.records.iter().all(|record| record.missing_taps.contains(&2)));
+    assert!(
+        !run.records.iter().any(|record| record.missing_taps.contains(&1)),
+        "a complete capture has a gap"
+    );
+}
+
+/// An open bug: see journal/bugs/ends-among-short-connections.md.
+#[test]
+#[should_panic(expected = "a complete capture has a gap")]
 fn a_large_move_is_no_gap_beside_a_long_pipe() {
     assert!(!is_missing_after_a_large_move(&[], true), "a complete capture has a gap");
 }
