@@ -130,44 +130,13 @@ impl AdminClient {
 
     /// Returns once the change is committed. However often it has to be sent, it takes effect at most once.
     pub async fn change(&self, change: Admin) -> anyhow::Result<()> {
-        let (id, mut deadline, mut sequence) = (rand::random(), Instant::now() + CHANGE_TIMEOUT, None);
-        loop {
-            let request = sequence.map_or(AdminRequest::NextSequence, |sequence| {
-                AdminRequest::Change(AdminCommand { sequence, id, change: change.clone() })
-            });
-            let reply = match self.status().await {
-                Ok(status) => match status.leading_node() {
-                    Some(leader) => self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await,
-                    None => Ok(AdminReply::Unavailable("there is no leader".into())),
-                },
-                Err(error) if sequence.is_none() => return Err(error),
-                Err(error) => Err(error),
-            };
-            let reason = match reply {
-                Ok(AdminReply::NextSequence(next_sequence))
-                | Ok(AdminReply::Decided(AdminOutcome::Overtaken { next_sequence })) => {
-                    (sequence, deadline) = (Some(next_sequence), Instant::now() + CHANGE_TIMEOUT);
-                    continue;
-                }
-                Ok(AdminReply::Decided(AdminOutcome::Done)) => return Ok(()),
-                Ok(AdminReply::Decided(AdminOutcome::Refused(refusal))) => bail!(refusal),
-                Ok(AdminReply::Decided(AdminOutcome::Forgotten)) => {
-                    bail!(
-                        "so many other changes have followed that this one's outcome is lost; see `crosstap status`"
-                    )
-                }
-                Ok(AdminReply::Unavailable(reason)) => reason,
-                Ok(AdminReply::Status(_)) => bail!("the leader answered with its status"),
-                Err(error) => format!("{error:#}"),
-            };
-            if Instant::now() > deadline {
-                ensure!(sequence.is_some(), "the change was not made: {reason}");
-                bail!(
-                    "the change was not confirmed, and may yet take effect unless another comes first: {reason}"
-                );
-            }
-            sleep(RETRY).await;
-        }
+        see_through(change, |request| async move {
+            let status = self.status().await?;
+            let Some(leader) = status.leading_node() else { return Ok(None) };
+            let reply = self.ask(&leader.name, &leader.address, &request, CHANGE_TIMEOUT).await;
+            Ok(Some(reply.unwrap_or_else(|error| AdminReply::Unavailable(format!("{error:#}")))))
+        })
+        .await
     }
 
     async fn ask(
@@ -195,6 +164,60 @@ impl AdminClient {
     }
 }
 
+/// Repeats a change until it is decided. `ask_leader` gives `None` if there is no leader, and fails if no node answers.
+async fn see_through<F: Future<Output = anyhow::Result<Option<AdminReply>>>>(
+    change: Admin,
+    mut ask_leader: impl FnMut(AdminRequest) -> F,
+) -> anyhow::Result<()> {
+    let (id, mut deadline, mut sequence) = (rand::random(), Instant::now() + CHANGE_TIMEOUT, None);
+    // Whether an attempt may be on its way, and why a later one was refused.
+    let (mut is_in_doubt, mut refusal) = (false, None::<String>);
+    loop {
+        // A leader refuses a risky change without using up its number, so an earlier attempt could still apply.
+        // Only one command with that number counts, and one that names no node is refused in the log.
+        let change = if refusal.is_some() { Admin::RetireNode(String::new()) } else { change.clone() };
+        let request = sequence.map_or(AdminRequest::NextSequence, |sequence| {
+            AdminRequest::Change(AdminCommand { sequence, id, change })
+        });
+        let reason = match ask_leader(request).await {
+            Err(error) if sequence.is_none() => return Err(error),
+            Err(error) => format!("{error:#}"),
+            Ok(None) => "there is no leader".into(),
+            Ok(Some(reply)) => match (reply, &refusal) {
+                (AdminReply::Decided(AdminOutcome::Done), _) => return Ok(()),
+                (AdminReply::Decided(AdminOutcome::Forgotten), _) => bail!(
+                    "so many other changes have followed that this one's outcome is lost; see `crosstap status`"
+                ),
+                (AdminReply::Decided(_), Some(refusal)) => bail!(refusal.clone()),
+                (AdminReply::Decided(AdminOutcome::Refused(reason)), None) => {
+                    ensure!(is_in_doubt, reason);
+                    (refusal, deadline) = (Some(reason), Instant::now() + CHANGE_TIMEOUT);
+                    continue;
+                }
+                (AdminReply::NextSequence(next_sequence), _)
+                | (AdminReply::Decided(AdminOutcome::Overtaken { next_sequence }), None) => {
+                    (sequence, deadline) = (Some(next_sequence), Instant::now() + CHANGE_TIMEOUT);
+                    is_in_doubt = false;
+                    continue;
+                }
+                (AdminReply::Unavailable(reason), _) => {
+                    is_in_doubt = sequence.is_some();
+                    reason
+                }
+                (AdminReply::Status(_), _) => bail!("the leader answered with its status"),
+            },
+        };
+        if Instant::now() > deadline {
+            ensure!(sequence.is_some(), "the change was not made: {reason}");
+            let reason = refusal.unwrap_or(reason);
+            bail!(
+                "the change was not confirmed, and may yet take effect unless another comes first: {reason}"
+            );
+        }
+        sleep(RETRY).await;
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use std::io::{Error, ErrorKind};
@@ -203,6 +226,34 @@ mod tests {
     use crosstap_names::Names;
 
     use super::*;
+
+    /// How a drain ends that gets these replies, and how many it has left unread.
+    async fn end_of(replies: &[AdminReply]) -> (Result<(), String>, usize) {
+        let (mut replies, mut first) = (replies.iter().cloned(), None);
+        let end = see_through(Admin::DrainNode("n1".into()), |request| {
+            std::future::ready(Ok(match request {
+                AdminRequest::Change(AdminCommand { sequence, id, .. }) => {
+                    assert_eq!(*first.get_or_insert((sequence, id)), (sequence, id));
+                    Some(replies.next().expect("it asks no more"))
+                }
+                _ => Some(AdminReply::NextSequence(7)),
+            }))
+        });
+        (end.await.map_err(|error| error.to_string()), replies.len())
+    }
+
+    #[tokio::test]
+    async fn a_change_is_called_refused_only_once_no_earlier_attempt_can_apply() {
+        let refused = |reason: &str| AdminReply::Decided(AdminOutcome::Refused(reason.into()));
+        let doubt = [AdminReply::Unavailable("no answer".into()), refused("too risky")];
+        let then = |outcome| [&doubt[..], &[AdminReply::Decided(outcome)]].concat();
+        assert_eq!(end_of(&doubt[1..]).await, (Err("too risky".into()), 0));
+        assert_eq!(end_of(&then(AdminOutcome::Done)).await, (Ok(()), 0));
+        for outcome in [AdminOutcome::Refused("no node".into()), AdminOutcome::Overtaken { next_sequence: 8 }]
+        {
+            assert_eq!(end_of(&then(outcome)).await, (Err("too risky".into()), 0));
+        }
+    }
 
     #[tokio::test]
     async fn a_slow_look_up_is_waited_for_and_not_taken_for_the_nodes_silence() {
