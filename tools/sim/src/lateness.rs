@@ -233,6 +233,17 @@ mod tests {
     }
 
     #[test]
+    fn nodes_that_restart_in_a_second_stall_know_the_deadlines_of_the_first() {
+        let mut scenario =
+            scenario(&[(Kind::TapStall, 20, 19), (Kind::TapStall, 49, 19), (Kind::PowerCut, 62, 1)]);
+        scenario.tuning.max_lag_us = 24 * SECOND;
+        let delay_us = |world: &World, seen_us, at_us| {
+            since_stall(20, 39)(world, seen_us, at_us).min(since_stall(49, 68)(world, seen_us, at_us))
+        };
+        assert_eq!(late_records(&scenario, delay_us).0, 0);
+    }
+
+    #[test]
     fn a_deadline_begins_on_time_though_one_node_hears_the_taps_late() {
         for kind in [Kind::Pause, Kind::Isolate, Kind::CutFromTaps, Kind::CutFromOneTap] {
             for (at, length) in [(20, 2), (16, 8), (14, 12)] {

@@ -1,5 +1,6 @@
 //! The real binary, end to end: node processes on loopback, fed by real agents.
 
+mod abandoning;
 mod agents;
 mod analyze;
 mod clocks;

@@ -523,6 +523,31 @@ fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_n
     assert_eq!(counted_s, [43, 11, 11, 7]);
 }
 
+/// An open bug: see journal/bugs/late-count-after-a-stall.md.
+#[test]
+#[should_panic(expected = "the lesser wait is forgotten")]
+fn a_restart_after_two_waits_moves_the_deadline_of_neither() {
+    let mut node = Listener::new();
+    let stand_us = node.present_us();
+    // The last tap stalls twice, and seals what it has missed when it goes on.
+    let seen_us = [7, 9].map(|seconds| {
+        let seen_us = node.present_us() + SECOND;
+        node.listen(seconds, None);
+        node.listen(1, Some(0));
+        seen_us
+    });
+    let now = BothClocks { steady: node.now, wall_us: node.present_us() };
+    let (dates, true_us) =
+        (node.lags.renew_dates(stand_us - SECOND, now), seen_us.map(|us| node.counted_us(us)));
+    // Its agent is gone after the restart.
+    node.restart();
+    node.lags.inherit(dates);
+    node.listen(1, None);
+    let [lesser_s, greater_s] = [0, 1].map(|wait| (node.counted_us(seen_us[wait]) - true_us[wait]) / SECOND);
+    assert_eq!(greater_s, 1);
+    assert_eq!(lesser_s, 1, "the lesser wait is forgotten");
+}
+
 #[test]
 fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_restarted() {
     let mut node = Listener::new();

@@ -1,0 +1,14 @@
+# Reports do not say that `abandon` gave up summaries of their time
+
+Open. Suspected by an independent tester of the core, and reproduced on a real node.
+
+**How it shows.** Three replays of 5,010 packets each, with the sink away for the second. Its files lost their only copy, and were abandoned.
+`report loss` then accounted for 10,020 packets, with no note of the rest, and `report gaps` had no row.
+
+**Cause.** `abandon` takes the files out of the outbox, and nothing is written in their place. Reports read only the sink. They do leave out and note the later traffic
+that the loss of a shard's state has made partial.
+
+**Why it stays.** Summaries can name only a tap as missing. A mark for lost files needs a new format for them, and a node that writes it although no traffic may follow.
+No fix was tried. It takes the loss of both copies and `--lose-data`, which says how many files go.
+
+**Test.** `a_report_says_that_summaries_of_its_time_were_abandoned` in `crates/cli` is expected to fail.
