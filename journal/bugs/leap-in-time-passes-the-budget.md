@@ -10,7 +10,7 @@ took itself for full only if it had also seen a packet or a record.
 
 **Fix.** It is full whenever its output has reached the budget and any shard has something to commit.
 
-**A slip.** The first form dropped the limit for [a smaller node](small-node-among-large.md) from the same line. No test noticed, but a tester of the fix did. The test now sets that limit.
+**A slip.** The first form dropped the limit for [a smaller node](small-node-among-large.md) from the same line. No test noticed, but a tester of the fix did. That limit has since been removed.
 
 **Cost.** A few more commits after such a leap.
 

@@ -20,6 +20,14 @@ counting the tap up to that date is a gap. The date moves no shard and gives no 
 - Only taps that were declared before the order miss the retired one. A tap that was never fed leaves no gap, as before.
 - A sibling: a shard that had taken slices past the retirement ignored the gaps that the tap had declared among them.
 
+An independent tester of this fix found two wrong dates in live replays of old traffic. Both made records partial for no reason:
+
+- An order given as all nodes restarted came before any shard was loaded, and was dated by the wall clock. With no tap heard, the leader now puts the order off until it knows the
+  wall clock, and a lag or that no shard has one. The command tries again by itself. Test: `nor_if_the_order_comes_before_the_shards_are_loaded`.
+- A drained node reported its last lag for ever, since only commits renew it. Test: `a_node_without_shards_reports_no_lag_since_it_cannot_renew_it`.
+
+Both tests were seen to fail first.
+
 ## A first fix, which was not enough
 Release 0.4.0 refused the order while the position trailed the live taps by over a minute. That left up to a minute, and any time after a restart with no tap heard.
 The refusal stays, since a retired tap's backlog is refused.
@@ -35,7 +43,7 @@ tester of that fix then showed on real processes that it lost packets in three w
 The command also hung for a minute if the leader did, and Ctrl-C did not withdraw it.
 
 ## Cost
-Retiring a sound tap books a gap of up to a batch. The Raft log has a new command, `RetireTapAt`, and `RetireTap` in old logs does what it did. Nodes' reports have a new field.
+Retiring a sound tap books a gap of up to a batch. The Raft log has a new command, `RetireTapAt`, and `RetireTap` in old logs does what it did. Nodes' reports have two new fields.
 
 ## Tests
 The four in `tools/sim/src/retiring.rs` look at the records, and all failed on the old code. They replace two expected failures, which asked for a refusal or a wait.

@@ -75,6 +75,14 @@ fn tap_bytes(taps: usize, owned_shards: usize) -> u64 {
     (taps as u64).saturating_sub(RESERVED_TAPS) * (LINK_BYTES + owned_shards as u64 * ACK_STATE_BYTES)
 }
 
+/// A node with much less memory than this one.
+#[derive(Clone, Copy)]
+pub(crate) struct Smallest {
+    pub tuning: Tuning,
+    /// Its even share, as of when it was last heard of.
+    pub shards: usize,
+}
+
 /// How many bytes of slices the latest steps have brought.
 #[derive(Default)]
 pub(crate) struct StepSizes(BTreeMap<u64, u64>);
@@ -114,19 +122,18 @@ impl Tuning {
     }
 
     /// Each shard's share of the tables. Any shard may have to be loaded whole by the `smallest` node, so it gets no
-    /// more than it would there, or than that node can spare.
+    /// more than it would there with an even share of the shards, or than that node can spare.
     pub(crate) fn shard_bytes(
         &self,
-        smallest: Option<Tuning>,
+        smallest: Option<Smallest>,
         cluster: &ClusterState,
         owned_shards: usize,
         step_bytes: u64,
     ) -> u64 {
-        let share = |tuning: &Tuning| {
-            tuning.table_bytes(cluster, owned_shards, step_bytes) / owned_shards.max(1) as u64
-        };
-        share(self)
-            .min(smallest.map_or(u64::MAX, |smallest| share(&smallest).max(smallest.usable_bytes / 16)))
+        let share =
+            |tuning: &Tuning, shards| tuning.table_bytes(cluster, shards, step_bytes) / shards.max(1) as u64;
+        let limit = |Smallest { tuning, shards }| share(&tuning, shards).max(tuning.usable_bytes / 16);
+        share(self, owned_shards).min(smallest.map_or(u64::MAX, limit))
     }
 
     /// The memory for connection tables: what slices and commits leave. Four things can outgrow their
@@ -176,7 +183,7 @@ impl Tuning {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
     use crate::state::{Delta, ObjectRef};
     use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
@@ -200,7 +207,7 @@ mod tests {
     }
 
     /// Its first shard has so many deltas, each of this length.
-    fn cluster_with_chain(deltas: usize, len: u64) -> ClusterState {
+    pub fn cluster_with_chain(deltas: usize, len: u64) -> ClusterState {
         let id = ObjectId {
             commit: CommitId { node: NodeId(0), epoch: 0, sequence: 0 },
             content: Content::Delta(ShardId(0)),
@@ -225,9 +232,21 @@ mod tests {
         let [small, large] =
             [96, 768].map(|mib| Tuning::with_usable_bytes(usable_bytes(mib * MIB, 12, 4, 2).unwrap()));
         // It is one of four, and its deltas take half as much as its table may.
-        let shard_bytes = large.shard_bytes(Some(small), &cluster_with_chain(0, 0), 4, 0) / 2;
+        let shard_bytes =
+            large.shard_bytes(Some(Smallest { tuning: small, shards: 4 }), &cluster_with_chain(0, 0), 4, 0)
+                / 2;
         let table_bytes = small.table_bytes(&cluster_with_chain(1, shard_bytes), 6, 0);
         assert!(table_bytes + shard_bytes <= small.usable_bytes, "a large node's shard does not fit");
+    }
+
+    /// An open bug, in the same journal file.
+    #[test]
+    #[should_panic(expected = "a large node's commit does not fit")]
+    fn a_small_node_has_room_for_a_commit_of_a_large_one() {
+        let [small, large] =
+            [96, 2048].map(|mib| Tuning::with_usable_bytes(usable_bytes(mib * MIB, 12, 4, 2).unwrap()));
+        // With two nodes, the other gets a copy of all of it.
+        assert!(large.commit_bytes() <= small.usable_bytes, "a large node's commit does not fit");
     }
 
     #[test]

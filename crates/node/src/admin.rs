@@ -78,7 +78,14 @@ async fn make_change(
         Ok(None) => {}
     }
     let change = command.change.clone();
-    let Some(change) = node.ask(move |node| node.dated(change)).await else { return stopping() };
+    let change =
+        match node.ask(move |node| (!node.is_too_soon_to_date(&change)).then(|| node.dated(change))).await {
+            Some(Some(change)) => change,
+            Some(None) => {
+                return AdminReply::Unavailable("it has yet to hear a tap, or to learn the time".into());
+            }
+            None => return stopping(),
+        };
     let dated = AdminCommand { change, ..command };
     if outcome().is_none()
         && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(dated))).await

@@ -223,6 +223,10 @@ pub struct Report {
     pub state_version: u64,
     /// How many shards it knows to be its own.
     pub shards: usize,
+    /// How many of them it has loaded.
+    pub loaded_shards: usize,
+    /// Its own setting, which differs from the leader's while a change is rolled out.
+    pub commit_interval_us: u64,
     /// How long its commit in flight has taken so far, less an allowance for its size.
     pub commit_age_us: u64,
     /// Whether its outbox is too full for another commit.

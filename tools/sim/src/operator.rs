@@ -23,6 +23,12 @@ impl World<'_> {
             self.abandon_losses(leader);
             self.retire_the_dead();
         }
+        let dated = |order: &Admin| match &self.hosts[leader].process {
+            Some(process) => {
+                (!process.node.is_too_soon_to_date(order)).then(|| process.node.dated(order.clone()))
+            }
+            None => Some(order.clone()).filter(|order| !matches!(order, Admin::RetireTap(_))),
+        };
         let next = self.orders.iter().enumerate().position(|(index, order)| match order {
             Admin::AddTaps(_) | Admin::RetireTap(_) => cluster.refusal_reason(order).is_none(),
             Admin::Set(_) => true,
@@ -32,15 +38,17 @@ impl World<'_> {
             }),
             _ => true,
         });
-        let Some(order) = next.map(|index| self.orders.remove(index)) else { return };
+        let Some((index, order)) = next.and_then(|index| Some((index, dated(&self.orders[index])?))) else {
+            return;
+        };
+        self.orders.remove(index);
         if let Admin::AddTaps(specs) = &order {
             let tap = self.workload.tap_names.iter().position(|name| *name == specs[0].name);
             let tap = tap.expect("orders name the workload's taps");
             self.feeds[tap] += 1;
             self.schedule(SECOND, Event::StartAgent(tap));
         }
-        let Some(process) = &self.hosts[leader].process else { return self.give(order) };
-        self.give(process.node.dated(order));
+        self.give(order);
     }
 
     fn give(&mut self, change: Admin) {

@@ -72,6 +72,11 @@ fn nor_forward_to_the_wall_clock_if_the_traffic_is_old() {
 }
 
 #[test]
+fn nor_if_the_order_comes_before_the_shards_are_loaded() {
+    assert_holds_from(80, &Scenario { replay_age_us: 30 * 86_400 * SECOND, ..scenario(&RESTART) }, |_| {});
+}
+
+#[test]
 fn nor_by_a_leader_without_shards() {
     let scenario = Scenario { replay_age_us: 30 * 86_400 * SECOND, ..scenario(&RESTART) };
     assert_holds_from(90, &scenario, |world| {

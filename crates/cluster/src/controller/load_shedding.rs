@@ -8,7 +8,8 @@ use crosstap_timing::{RECOVER_US, SHED_US, SteadyTime, TRAIL_US};
 const SHED_ONE_IN: usize = 8;
 
 pub struct LoadShedding {
-    limit_us: u64,
+    /// The longest of the nodes'.
+    pub commit_interval_us: u64,
     /// By node, how many shards fewer than the others it should have.
     shards: Vec<usize>,
     /// By node.
@@ -27,7 +28,7 @@ struct Trail {
 
 impl LoadShedding {
     pub fn new(commit_interval_us: u64) -> LoadShedding {
-        LoadShedding { limit_us: commit_interval_us + TRAIL_US, shards: Vec::new(), trails: Vec::new() }
+        LoadShedding { commit_interval_us, shards: Vec::new(), trails: Vec::new() }
     }
 
     /// `held_us` says how far a single tap holds a node back. That is not the node's fault, and another would be no
@@ -54,10 +55,11 @@ impl LoadShedding {
         // Recorded traffic has no deadline, and runs far ahead between commits.
         let is_live = cluster.taps.iter().any(Tap::is_live);
         let rest_us = crate::median(medians_us.iter().flatten().copied()).filter(|_| is_live).unwrap_or(0);
+        let limit_us = self.commit_interval_us + TRAIL_US;
         let most = positions_us.iter().map(Vec::len).max().unwrap_or(0);
         for (node, last) in self.trails.iter_mut().enumerate() {
             let behind_us = medians_us[node].map_or(0, |own_us| rest_us.saturating_sub(own_us));
-            let current = Trail { trailed: behind_us > self.limit_us, behind_us, rest_us, checked_at: now };
+            let current = Trail { trailed: behind_us > limit_us, behind_us, rest_us, checked_at: now };
             if current.trailed && !last.trailed {
                 *last = current;
             } else if last.trailed && now >= last.checked_at + SHED_US {

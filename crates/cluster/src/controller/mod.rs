@@ -179,6 +179,12 @@ impl Controller {
         silences.filter(|&(_, since)| now >= since + self.failure_timeout_us).collect()
     }
 
+    /// The nodes' commit intervals differ while a change is rolled out.
+    fn longest_interval_us(&self, now: SteadyTime) -> u64 {
+        let reports = self.nodes.keys().filter_map(|&node| self.fresh_report(node, now));
+        reports.map(|report| report.commit_interval_us).fold(self.commit_interval_us, u64::max)
+    }
+
     /// A voter that would have fewer nodes to fence.
     fn better_leader(
         &self,
@@ -213,6 +219,7 @@ impl Controller {
                 self.nodes[node].complaint
             );
         }
+        self.load_shedding.commit_interval_us = self.longest_interval_us(now);
         let report = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
         let shed = self.load_shedding.update(cluster, |node| report(node).map_or(0, |r| r.held_us), now);
         let shards = placement::plan(cluster, health, shed, &mut self.moves, now);
@@ -244,7 +251,7 @@ impl Controller {
 
         let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
         // Nodes that go by the clock commit up to an interval apart.
-        let limit_us = stall_us.max(2 * self.commit_interval_us);
+        let limit_us = stall_us.max(2 * self.longest_interval_us(now));
         let stuck = self.progress.review(cluster, report_of, excuses, limit_us, now);
 
         let mut health = vec![Health::Gone; cluster.members.len()];

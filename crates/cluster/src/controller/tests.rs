@@ -223,6 +223,20 @@ fn a_node_whose_shard_stands_still_is_fenced_only_if_most_others_go_on_and_it_co
 }
 
 #[test]
+fn a_node_is_held_to_its_own_commit_interval_and_not_to_the_leaders() {
+    // Node 4 commits every 20 s, and says that its interval is so many seconds.
+    let fenced = |interval_s: u64| {
+        fenced_if(|now_us, node, cluster, report| {
+            let (every_s, interval_s) = if node.0 == 4 { (20, interval_s) } else { (2, 2) };
+            report.commit_interval_us = interval_s * SECOND;
+            commit(cluster, node, now_us - now_us % (every_s * SECOND));
+            true
+        })
+    };
+    assert_eq!([2, 20].map(fenced), [[4].into(), [].into()]);
+}
+
+#[test]
 fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_taps() {
     // Node 0 stands still from 10 s on. `misses` says whether a node has missed the tap for a moment.
     let fenced = |misses: fn(u16, u64) -> bool| {

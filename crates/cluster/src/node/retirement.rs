@@ -39,6 +39,20 @@ impl Node {
         }
     }
 
+    /// Until a tap is heard, the date needs the wall clock, and the lag that a shard still to be loaded may have.
+    pub fn is_too_soon_to_date(&self, admin: &Admin) -> bool {
+        let (cluster, now) = (&self.cx.cluster, self.cx.now);
+        let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
+        let tried: usize =
+            reports().map(|report| report.loaded_shards + report.unreadable_shards.len()).sum();
+        let knows_lag =
+            reports().any(|report| report.least_lag_us.is_some()) || tried >= cluster.shards.len();
+        matches!(admin, Admin::RetireTap(_))
+            && cluster.has_live_tap()
+            && !self.lags.is_present_fresh
+            && !(knows_lag && self.clocks.deadline_time_us(now).is_some())
+    }
+
     /// How far the live taps may have captured, heard or not. It errs towards late, which only makes records partial.
     fn capture_time_us(&self) -> Option<u64> {
         let (cluster, now) = (&self.cx.cluster, self.cx.now);

@@ -8,7 +8,7 @@ use crosstap_packet::TapId;
 
 use super::fetch::Fetcher;
 use super::io::{Context, Output};
-use crate::budget::StepSizes;
+use crate::budget::{Smallest, StepSizes};
 use crate::object::Object;
 use crate::settings::Tuning;
 use crate::worker::{AckState, Job, ShardCut, ShardState};
@@ -18,8 +18,7 @@ use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 
 pub(super) struct Shards {
     tuning: Tuning,
-    /// That of a node with much less memory, if there is one.
-    pub smallest: Option<Tuning>,
+    pub smallest: Option<Smallest>,
     owned: BTreeMap<ShardId, Owned>,
     /// The next three follow from `owned`. They are needed for each shard that is loaded, so they are kept at hand.
     /// This one says how many shards each worker has.
@@ -86,6 +85,10 @@ impl Shards {
 
     pub fn len(&self) -> usize {
         self.owned.len()
+    }
+
+    pub fn loaded(&self) -> usize {
+        self.positions.values().sum()
     }
 
     pub fn assigned_version_of(&self, shard: ShardId) -> u64 {

@@ -1,23 +1,23 @@
-//! Keeps commits and shards to sizes that the node with the least memory can take, since it receives them whole.
+//! Keeps shards to sizes that the node with the least memory can take, since it receives them whole.
 
 use crosstap_protocol::messages::Report;
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{SECOND, SteadyTime};
 
-use super::{Node, Output};
+use super::Node;
+use crate::budget::Smallest;
 use crate::settings::Tuning;
 use crate::state::Member;
-use crate::worker::Job;
 
-/// The leader's word outlasts an election, after which commits are at their largest.
+/// The leader's word outlasts an election, after which shards move.
 const MEMORY_US: u64 = 30 * SECOND;
 
 #[derive(Default)]
 pub(super) struct SmallestNode {
     /// Its usable memory, and when the leader last named that.
     named: Option<(u64, SteadyTime)>,
-    /// What the workers were last told.
-    limit_bytes: Option<usize>,
+    /// Its even share of the shards at that time. Its leaving must not take room from the shards that stay.
+    shards: Option<usize>,
 }
 
 /// Of the nodes that take copies, unless all are much alike.
@@ -34,7 +34,9 @@ pub(super) fn least_usable_bytes<'a>(heard: impl Iterator<Item = (&'a Member, &'
 
 impl SmallestNode {
     pub fn handle_report(&mut self, report: &Report, now: SteadyTime) {
-        self.named = report.least_usable_bytes.map(|bytes| (bytes, now)).or(self.named);
+        if let Some(bytes) = report.least_usable_bytes {
+            (self.named, self.shards) = (Some((bytes, now)), None);
+        }
     }
 
     fn tuning(&self, own: Tuning, now: SteadyTime) -> Option<Tuning> {
@@ -47,12 +49,9 @@ impl SmallestNode {
 impl Node {
     pub(super) fn fit_smallest_node(&mut self) {
         let smallest = self.smallest.tuning(self.tuning, self.cx.now);
-        self.shards.smallest = smallest;
-        let limit_bytes = smallest.map(|smallest| smallest.commit_bytes() as usize / self.tuning.workers);
-        if std::mem::replace(&mut self.smallest.limit_bytes, limit_bytes) != limit_bytes {
-            for worker in 0..self.tuning.workers {
-                self.cx.emit(Output::ToWorker { worker, job: Job::OutputLimit(limit_bytes) });
-            }
-        }
+        let cluster = &self.cx.cluster;
+        let even_share = || cluster.shards.len().div_ceil(cluster.nodes().count());
+        let shards = *self.smallest.shards.get_or_insert_with(even_share);
+        self.shards.smallest = smallest.map(|tuning| Smallest { tuning, shards });
     }
 }

@@ -2,15 +2,17 @@
 
 use crosstap_conntrack::Due;
 use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
-use crosstap_protocol::ids::{CommitId, Content, ObjectId};
+use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Heartbeat, Hello, Report, ToNode};
 use crosstap_protocol::seals::Seal;
+use crosstap_protocol::status::Membership;
 use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, SECOND};
 
 use super::*;
+use crate::budget::tests::cluster_with_chain;
 use crate::object::Object;
 use crate::state::{Deadline, ObjectRef, OutboxFile};
-use crate::worker::Job;
+use crate::worker::{Dates, Job};
 
 /// The wall clock when the node starts.
 const START_US: u64 = 1_800_000_000 * SECOND;
@@ -153,21 +155,76 @@ fn workers_fit_the_smallest_node_for_a_while_after_the_leader_has_named_it() {
         from: NodeId(1),
         report: Report { usable_bytes: 40 << 20, least_usable_bytes, ..Report::default() },
     };
-    // The workers' new limit, and what the node tells the others.
+    // The memory that its shards must fit, and what the node tells the others.
     let after = |node: &mut Node, ms: u64, input| {
         [input, Input::Tick]
             .into_iter()
             .for_each(|input| node.handle(SteadyTime::from_micros(ms * 1000), input));
-        outputs(node).fold((None, None), |(limit, named), output| match output {
-            Output::ToWorker { job: Job::OutputLimit(bytes), .. } => (Some(bytes), named),
-            Output::Report(report) => (limit, report.least_usable_bytes),
-            _ => (limit, named),
-        })
+        let named = outputs(node).fold(None, |named, output| match output {
+            Output::Report(report) => report.least_usable_bytes,
+            _ => named,
+        });
+        (node.shards.smallest.map(|smallest| smallest.tuning.usable_bytes), named)
     };
     assert_eq!(after(&mut node, 0, report(None)), (None, None));
-    assert_eq!(after(&mut node, 500, report(Some(40 << 20))), (Some(Some(2 << 20)), None));
-    assert_eq!(after(&mut node, 20_000, Input::Tick), (None, None));
-    assert!(node.shards.smallest.is_some());
-    assert_eq!(after(&mut node, 40_000, Input::Leader(Some(NodeId(0)))), (Some(None), None));
-    assert_eq!(after(&mut node, 40_500, report(None)), (Some(Some(2 << 20)), Some(40 << 20)));
+    assert_eq!(after(&mut node, 500, report(Some(40 << 20))), (Some(40 << 20), None));
+    assert_eq!(after(&mut node, 20_000, Input::Tick), (Some(40 << 20), None));
+    assert_eq!(after(&mut node, 40_000, Input::Leader(Some(NodeId(0)))), (None, None));
+    assert_eq!(after(&mut node, 40_500, report(None)), (Some(40 << 20), Some(40 << 20)));
+}
+
+/// An open bug: see journal/bugs/small-node-among-large.md.
+#[test]
+#[should_panic(expected = "it loads more than its memory holds")]
+fn a_small_node_does_not_load_a_shard_that_outgrew_it_before_it_joined() {
+    let [small, large] = [96, 768]
+        .map(|mib| Tuning::with_usable_bytes(crate::budget::usable_bytes(mib << 20, 12, 4, 2).unwrap()));
+    // It was one of four, and its deltas take half as much as its table might.
+    let shard_bytes = large.shard_bytes(None, &cluster_with_chain(0, 0), 4, 0) / 2;
+    let mut node = start(cluster_with_chain(1, shard_bytes));
+    node.shards = shards::Shards::new(small);
+    node.shards.sync(&mut node.cx);
+    node.shards.start_loading(&mut node.cx, &mut node.fetcher);
+    let loading_bytes = node.shards.loading_bytes(&node.cx, &node.fetcher);
+    assert!(loading_bytes <= small.usable_bytes, "it loads more than its memory holds");
+}
+
+#[test]
+fn a_node_without_shards_reports_no_lag_since_it_cannot_renew_it() {
+    let mut node = start(ClusterState::sample(&[START_US]));
+    node.lags.inherit(Dates { least_lag_us: Some(SECOND), held_us: None });
+    let reported_us = |node: &mut Node| {
+        node.report();
+        let lag_us =
+            |output| if let Output::Report(report) = output { Some(report.least_lag_us) } else { None };
+        outputs(node).filter_map(lag_us).last().unwrap()
+    };
+    node.shards.sync(&mut node.cx);
+    node.shards.handle_loaded(&node.cx, ShardId(0), 0, Ok(Vec::new()));
+    assert_eq!(reported_us(&mut node), Some(SECOND));
+    node.shards.release(&[ShardId(0)]);
+    assert_eq!(reported_us(&mut node), None);
+}
+
+#[test]
+fn shards_get_no_less_room_when_their_node_takes_over_those_of_the_small_one() {
+    let mut node = start(ClusterState::sample(&[0; 8]));
+    let report = Report { least_usable_bytes: Some(40 << 20), ..Report::default() };
+    node.handle(SteadyTime::ZERO, Input::Report { from: NodeId(1), report });
+    let shard_bytes = |node: &mut Node| {
+        node.cx.now += SECOND;
+        node.fit_smallest_node();
+        node.shards.sync(&mut node.cx);
+        let budget = |output| match output {
+            Output::ToWorker { job: Job::Budget { shard_bytes }, .. } => Some(shard_bytes),
+            _ => None,
+        };
+        outputs(node).filter_map(budget).last()
+    };
+    assert!(shard_bytes(&mut node).is_some_and(|bytes| bytes < 10 << 20));
+    let cluster = Arc::make_mut(&mut node.cx.cluster);
+    cluster.shards.iter_mut().for_each(|shard| Arc::make_mut(shard).owner = Some(NodeId(0)));
+    assert_eq!(shard_bytes(&mut node), None, "it is drained or down");
+    Arc::make_mut(&mut Arc::make_mut(&mut node.cx.cluster).members[1]).membership = Membership::Retired;
+    assert_eq!(shard_bytes(&mut node), None, "it is retired");
 }

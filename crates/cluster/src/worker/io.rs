@@ -28,8 +28,6 @@ pub enum Job {
     Budget {
         shard_bytes: usize,
     },
-    /// A limit on changes and records that wait for a cut, below the worker's own.
-    OutputLimit(Option<usize>),
     /// Export what is due, in the shards that wait for a tap or have not caught up since.
     Wait(WaitReport),
     LoadShard(ShardState),

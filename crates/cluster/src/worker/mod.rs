@@ -51,8 +51,6 @@ pub struct Worker {
     hash_key: [u8; 16],
     /// Analysis pauses when changes and records that wait for a cut take this much.
     output_budget_bytes: usize,
-    /// Or this much, which a smaller node has room for.
-    output_limit_bytes: usize,
     /// Oversized shards evict before any more are loaded, since a node that takes shards over has no other room for them.
     tables: TableBudget,
     boot_nonce: u64,
@@ -93,7 +91,6 @@ impl Worker {
             schedule: cluster.settings.schedule.clone(),
             hash_key,
             output_budget_bytes,
-            output_limit_bytes: usize::MAX,
             tables: TableBudget::new(usize::MAX, []),
             boot_nonce: 0,
             taps: Arc::default(),
@@ -135,10 +132,6 @@ impl Worker {
             Job::Budget { shard_bytes } => {
                 let sizes = self.shards.iter().map(|(&id, shard)| (id, shard.tracker.memory_bytes()));
                 self.tables = TableBudget::new(shard_bytes, sizes);
-            }
-            Job::OutputLimit(bytes) => {
-                self.output_limit_bytes = bytes.unwrap_or(usize::MAX);
-                self.report_progress();
             }
             Job::Wait(report) => {
                 // Those that the last report did not reach are popped first.
@@ -269,8 +262,7 @@ impl Worker {
         let output_bytes =
             || self.delta_bytes + self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES);
         self.minutes.len() >= MINUTES_PER_CUT
-            || (output_bytes() >= self.output_budget_bytes.min(self.output_limit_bytes)
-                && self.shards.values().any(|shard| shard.changed))
+            || (output_bytes() >= self.output_budget_bytes && self.shards.values().any(|shard| shard.changed))
     }
 
     /// Whether the next step has to wait for a cut. None would come for a worker with nothing to commit.

@@ -77,7 +77,7 @@ fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
 #[test]
 fn deltas_that_fill_the_output_budget_are_committed_though_no_packet_came() {
     let mut worker = worker(&[0, 0]);
-    worker.handle(Job::OutputLimit(Some(1)));
+    worker.output_budget_bytes = 1;
     pass_minute(&mut worker, 0);
     let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
     assert_eq!((worker.shard_ids(|shard| shard.changed).len(), progress.urgent), (1, true));
