@@ -20,6 +20,7 @@ fn a_report_says_that_summaries_of_its_time_were_abandoned() {
         |status: &crosstap_protocol::status::Status| status.totals.packets > 0 && status.outbox_files == 0;
     let first = rig.cluster.wait_for("publish", LIMIT, is_out).unwrap().totals.packets;
     rig.wait_for_export(first);
+    rig.cluster.wait_for("publish its summaries too", LIMIT, is_out).unwrap();
     let away = rig.dir.path().join("away");
     std::fs::rename(rig.sink(), &away).unwrap();
     replay(&rig, 1_700_000_010);
