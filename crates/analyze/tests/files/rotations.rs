@@ -162,3 +162,15 @@ fn short_files_that_repeat_each_others_handshakes_are_one_tap() {
         "the rotation is split"
     );
 }
+
+/// An open bug: see journal/bugs/stray-at-the-start-of-a-file.md.
+#[test]
+#[should_panic(expected = "the rotation is split")]
+fn a_stray_timestamp_on_a_files_first_frame_does_not_split_a_rotation() {
+    let mut files = by_minute(&light(1));
+    assert_eq!(run(&files).taps, ["east"]);
+    let mut third = during(&light(1), 120..180);
+    third[0].time_us -= 30 * SECOND;
+    files[2].1 = pcap(&third);
+    assert_eq!(run(&files).taps, ["east"], "the rotation is split");
+}
