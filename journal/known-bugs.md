@@ -1,6 +1,6 @@
 # Every known bug
 
-The [README](../README.md#known-issues) lists those that are open, all but four with a test that is expected to fail. This page has the rest.
+The [README](../README.md#known-issues) lists those that are open, each with a test that is expected to fail. This page has the rest.
 
 ## Seen once, or suspected
 
@@ -8,8 +8,8 @@ No test shows these.
 
 | | |
 |---|---|
-| If the clock has gone back and all voters have lost their tenures, a process that hung through all that can outrank its successor. Reasoned, not seen | [two processes](bugs/replaced-voter-still-votes.md) |
-| A node can miss that the sink was moved in an outage, if it was idle on S3 or one write hung all through it. Reasoned, not seen | [moved sink](bugs/sink-moved-during-its-outage.md) |
+| A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
+| Two holders that have both lost a piece, and both refuse writes, may count each other. Reasoned, not seen | [copies](bugs/holder-that-cannot-write-its-copy-again.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
 | `resume-after-eviction` has twice had a failover of 4.8 s, where 4 s are allowed, both times on a machine with several times more work than cores | [fault test](fault-test-results.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
@@ -22,6 +22,7 @@ No test shows these.
 | Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
 | The gates against the accuracy of 0209a84 and 0.3.0 fail a few cells: small ones, and those of [moved routes](bugs/late-start-at-a-route-change.md) | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
+| With a store that takes 3 s a request, a node's restart made 200 to 730 of 10,035 records late. That is two faults at once | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
 | `cargo install --git` ignores the allocator's setting, so nodes take more memory within the same budget | [deployment](../docs/deployment.md) |
 
 These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
@@ -120,14 +121,18 @@ with an R. The others say who found them. Bugs that came before this list are in
 
 ### Found on the way
 
+- [`abandon` threw away what a starting node held](bugs/abandon-before-a-holder-joins.md)
 - [What followed a partial connection's reset was whole](bugs/after-a-partial-reset.md)
 - [Agents called a moved cluster's old address for ever](bugs/agents-after-all-nodes-move.md)
+- [One unreadable sector kept a node down](bugs/bad-sector-in-the-raft-log.md)
 - [Every bound in `tcp` and `conntrack`](bugs/bounds-of-the-tracker.md)
 - [Captures that stop or start under a second apart](bugs/captures-that-stop-apart.md)
 - [A node whose clock was a few seconds behind exported too late in a stall](bugs/clock-a-few-seconds-behind.md)
 - [Clock steps that were neither corrected nor a gap](bugs/clock-steps-that-hide.md)
 - [Large captures' clocks were compared only near their start](bugs/clocks-compared-only-at-the-start.md)
+- [A node with a longer `commit-interval` than the leader's was fenced](bugs/commit-interval-rolled-out.md)
 - [A late mirror's copy of a retried SYN counted as a retransmission](bugs/copy-of-a-retried-syn.md)
+- [Packets that a finished feed had counted went to a `lost` spool](bugs/counted-packets-in-a-lost-spool.md)
 - [Frames before a failed checksum were believed](bugs/damaged-compression.md)
 - [One flipped bit in a data directory's owner file kept the node down](bugs/damaged-owner-file.md)
 - [A mirror of short connections went dark without a gap](bugs/dark-among-short-connections.md)
@@ -141,6 +146,9 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A frame's drop count marked too little when several interfaces were one tap](bugs/drop-count-among-interfaces.md)
 - [Drops after a clock step were marked at the wrong time](bugs/drops-after-a-clock-step.md)
 - [What a held-up capture tool dropped was no gap](bugs/drops-behind-a-backlog.md)
+- [`report taps` booked refusals and drops on the next minute, and lost some in a restart](bugs/drops-booked-on-the-next-minute.md)
+- [An idle link's next empty capture was turned away](bugs/empty-capture-again.md)
+- [`records` called expired files missing if their folders were left](bugs/empty-folders-after-expiry.md)
 - [A capture that started late or ended early among short connections had no gap](bugs/ends-among-short-connections.md)
 - [`verify --extract` wrote its sample into the sink that it read](bugs/extract-into-the-sink.md)
 - [A slow failover made a long wait's busy connections late](bugs/failover-as-busy-connections-come-due.md)
@@ -151,14 +159,17 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A tap that had finished a recording was never waited for or missed again](bugs/finished-taps-in-the-next-run.md)
 - [Eleven lines of fixes could be switched off, and no test failed](bugs/fixes-that-no-test-covered.md)
 - [The cluster collapsed when the sink came back after a long outage](bugs/flood-of-reports-after-a-sink-outage.md)
+- [A node with a full disk was chosen to make new copies, and nobody took its place](bugs/full-disk-chosen-for-new-copies.md)
 - [`report taps` booked a gap's first seconds on the next minute](bugs/gap-booked-on-the-next-minute.md)
 - [`report taps` put a gap during a sink outage in the wrong minute](bugs/gap-in-a-sink-outage.md)
+- [`/health/data` passed while a live tap had one gap after another](bugs/gaps-that-health-did-not-show.md)
 - [Descriptors and an agent's memory grew in soaks](bugs/growth-in-soaks.md)
 - [A guessed shift of sequence numbers counted bytes twice](bugs/guessed-shift.md)
 - [Runs of the fault test with half-working faults](bugs/half-working-runs.md)
 - [After one slow upload, a node that was cut from the sink got no help in time](bugs/head-start-after-a-slow-upload.md)
 - [A node without a vote passed `/health` while shards were stopped](bugs/health-without-a-vote.md)
 - [A live pipe that was held up gave whole wrong records](bugs/held-up-pipe.md)
+- [A holder that had lost its copy, and could not write it again, still counted](bugs/holder-that-cannot-write-its-copy-again.md)
 - [A host's own frames ended a dark mirror's gap, in files and pipes](bugs/hosts-own-frames.md)
 - [An interface of a large pcapng that stopped for good had no gap](bugs/interface-that-stops.md)
 - [`records --joined` and DuckDB's view gave different rows](bugs/joined-rows-that-differ.md)
@@ -168,6 +179,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`status` dated a file by its second upload](bugs/late-for-a-second-upload.md)
 - [A route change passes for a late start where ports are reused (open)](bugs/late-start-at-a-route-change.md)
 - [A leader on a narrow link kept its office, and held up every shard](bugs/leader-on-a-narrow-link.md)
+- [A leap in capture time had all dormant connections written in one commit](bugs/leap-in-time-passes-the-budget.md)
 - [An agent logged ten lines a second while a node waited to join](bugs/log-of-a-node-that-waits.md)
 - [What long runs of the property tests and the simulator found](bugs/long-property-runs.md)
 - [A retransmission that crossed two taps counted as lost between them](bugs/loss-between-taps-of-two-ttls.md)
@@ -179,12 +191,15 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A node on a lossy link got its shards back over and over, and was excused while they stood still](bugs/node-on-a-lossy-link.md)
 - [A node that was started before `add-node` had answered exited](bugs/node-started-before-it-is-added.md)
 - [A retired node that woke gave agents old addresses](bugs/old-addresses-from-a-retired-node.md)
+- [A disk from its time as the only voter ran the old cluster by itself](bugs/old-disk-of-a-lone-voter.md)
 - [A node of 0209a84 started on upgraded data](bugs/old-node-on-upgraded-data.md)
 - [A live replay of old captures stopped all commits](bugs/old-replay-outnumbers-live-taps.md)
 - [A cluster of two stops while its drained node is off (open)](bugs/one-of-two-nodes-is-off.md)
 - [Moving one of two voters stopped the cluster](bugs/one-of-two-voters-moves.md)
+- [Records depended on the order in which taps were declared](bugs/order-of-declared-taps.md)
 - [The outbox kept the limit of a disk that was full at the start](bugs/outbox-limit-of-the-start.md)
 - [An agent that is paused as it seals a batch makes its records late (the count is fixed)](bugs/paused-as-it-seals.md)
+- [A paused recording was taken over by the agent that waited its turn](bugs/paused-recording-taken-over.md)
 - [`records --joined --to` left out the piece after a `fin`](bugs/piece-after-a-close.md)
 - [`report taps` gave 0 drops for a pipe that had not told any](bugs/pipe-drops-read-as-zero.md)
 - [A pipe's agent went by its file's `max-lag`](bugs/pipe-ignored-max-lag-in-force.md)
@@ -194,16 +209,22 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A quiet pipe's agent was given up on before `max-lag` was over](bugs/quiet-pipe-has-less-than-max-lag.md)
 - [Retransmissions with random IP IDs passed for copies](bugs/random-ip-ids.md)
 - [A tap that was fed again after Ctrl-C stopped all commits for good](bugs/refeed-after-an-announced-end.md)
+- [An admin command could be called refused, and then apply](bugs/refused-and-yet-applied.md)
 - [A recording's refused first packets left no gap](bugs/refused-start-of-a-recording.md)
 - [Packets were refused within `max-lag`](bugs/refused-within-max-lag.md)
 - [A replaced node that woke kept its successor from having shards](bugs/replaced-node-wakes.md)
 - [A replaced voter that woke still voted, so a cut gave two leaders](bugs/replaced-voter-still-votes.md)
+- [Reports do not say that `abandon` gave up summaries of their time](bugs/reports-after-abandon.md)
 - [A tap that was cut off by resets was taken for dead](bugs/reset-taken-for-a-dead-agent.md)
 - [A node that restarted in a stall exported nothing early, if that tap had once been given up on](bugs/restart-in-a-stall-after-a-give-up.md)
+- [A frozen shard that was resumed could lose its connections](bugs/resumed-shard-drops-its-deltas.md)
+- [A file that was resumed with other companions was told that lost packets were counted](bugs/resumed-without-its-clock-step.md)
 - [A node that was retired while it was cut off never exited](bugs/retired-while-cut-off.md)
 - [A tap could be retired as of a time long past](bugs/retirement-dated-in-the-past.md)
 - [The capture rings could overflow in a pause shorter than `max-lag`, at any rate](bugs/ring-shorter-than-max-lag.md)
+- [Whole records that an eviction on the same ports had changed](bugs/rivals-of-an-evicted-connection.md)
 - [A complete rotation that changes file in a long pause was partial](bugs/rotation-in-a-pause.md)
+- [Rotations of light links were split, or had the wrong gaps](bugs/rotations-of-light-links.md)
 - [After `reset-time`, `report taps` multiplied a tap's gaps](bugs/samples-of-two-runs.md)
 - [A second cluster could be founded once the nodes' marks had expired](bugs/second-cluster-after-marks-expire.md)
 - [A second signal killed an agent before it had spooled](bugs/second-signal.md)
@@ -212,26 +233,33 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Seed 4340618: a give-up that the simulator called needless](bugs/seed-4340618.md)
 - [Seed 4501049: a record named a tap that had long ceased to hold it up](bugs/seed-4501049.md)
 - [Seed 4640180: the simulator held records to a timeout that was ordered after them](bugs/seed-4640180.md)
+- [A rotation into files of a few seconds can have needless gaps, or be split](bugs/short-files-of-a-rotation.md)
 - [In a rolling move away from a sink that was down, the last node published there](bugs/sink-moved-during-its-outage.md)
 - [A node that was away while the sink was moved published to the old one](bugs/sink-moved-while-a-node-is-away.md)
 - [`--site` gave a site what its tap had seen at another](bugs/site-given-a-moved-taps-traffic.md)
 - [`--site` denied a site that `--by site` showed](bugs/site-that-a-tap-has-left.md)
 - [A node whose clock was behind exported nothing early in a stall](bugs/slow-clock-without-a-vote.md)
 - [One stutter slowed fencing for a minute](bugs/slow-fencing-after-a-stutter.md)
+- [A slow name look-up stopped new links to S3, and `status`](bugs/slow-look-up-for-s3-and-status.md)
 - [A slow name look-up stopped all new links](bugs/slow-name-look-up.md)
-- [A small node among large ones passes its budget after a failover](bugs/small-node-among-large.md)
+- [A small node among large ones passed its budget after a failover](bugs/small-node-among-large.md)
 - [An agent did not notice a reader of its spool on another host](bugs/spool-read-over-nfs.md)
 - [`analyze` merged the spools of taps whose names have a dot](bugs/spools-of-dotted-names.md)
 - [A single voter that was given a stale log blamed the network](bugs/stale-log-for-a-single-voter.md)
 - [A failover took 4.2 s after a leader's second term](bugs/stale-stutter.md)
 - [Restarting the pipe agent of a standby link made it missing for good](bugs/standby-pipe-dark-for-good.md)
+- [A step back at the end of a file had the next file left out](bugs/step-at-the-end-of-a-file.md)
+- [A stray timestamp on a file's first frame splits a rotation](bugs/stray-at-the-start-of-a-file.md)
 - [A third site that had yet to start let one full disk stop all commits](bugs/third-site-yet-to-start.md)
 - [Two early records of one connection are two first pieces](bugs/two-early-records-of-one-connection.md)
-- [Two simulator seeds in which `status` shows too little lateness (open)](bugs/two-seeds-that-count-too-little.md)
+- [Two simulator seeds in which `status` showed too little lateness](bugs/two-seeds-that-count-too-little.md)
 - [Two of 12,000 new seeds failed](bugs/two-seeds-that-fail.md)
 - [Two taps with the same wrong clock outvoted a new lone node](bugs/two-wrong-taps-and-a-lone-node.md)
+- [A retry was told that the packets of a file which nobody had read were counted](bugs/unread-file-called-counted.md)
 - [A file could be acknowledged in a folder that was not durable](bugs/unsynced-sink-folder.md)
 - [`verify --gaps` failed sound records](bugs/verify-gaps-false-alarm.md)
 - [The SQL views counted a connection twice while the sink grew](bugs/views-on-a-running-sink.md)
+- [A new voter that refused to start had been given its vote](bugs/vote-for-a-node-that-refuses-to-start.md)
 - [`init` put three of five voters in one of three sites](bugs/voters-in-one-site.md)
 - [A node's window was taken for a tap's narrow link](bugs/window-taken-for-a-narrow-link.md)
+- [Writes to a sink's directory that never returned stopped publishing, or filled a node's memory](bugs/writes-to-a-dead-mount.md)
