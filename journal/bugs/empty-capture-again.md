@@ -6,15 +6,19 @@
 
 **Cause.** All such files have the same bytes, and so were one feed, which a new run fences. Also, an empty feed is over at once. If it began a run, the next tap seemed to begin another, and it was waited for again.
 
-**Fix.** A capture without a frame is known by its path and time of change too. A tap that a run expects reopens no others if only empty feeds are over. The node proposes `Admit` for that, so logs replay as they did.
+**Fix.** A capture without a frame is known by its path and time of change too.
 
-**The fix caused a bug**, which an independent tester of the fix found before it was released. An empty file that came too late for its own run passed for the first of the next, which then did not wait for that tap:
-600 records were whole and `one_way`. An empty feed now counts for a new run only if its tap had finished the last.
+**Failed attempts**, neither of them released.
+- An empty feed that began a run was not waited for again. But one that came too late for its own run passed for the first of the next, and 600 records were whole and `one_way`. An independent tester of the fix found that.
+- It then counted only if its tap had finished the last run. A second empty file for that run did the same harm, if the next followed within `max-lag`: 160 of 160 records were whole without that tap. Its fixer found that by reading.
 
 **Rejected on paper.** With a random id, giving the same command twice would begin a run that waits for the other taps.
 
-**Cost.** A copy of an empty file counts as another capture. It has no time, so its agent ends at once: one that is fed two hours ahead of the other taps is missed in the second.
-A second empty file for one run is taken for the next run's, if that follows within `max-lag`. The tap has then finished, and is not waited for.
+**Still open.** An empty file that ends before any other tap of its run has begun does not count for that run. Its tap is waited for up to `max-lag`, and the records are then partial, as in 0.5.0.
+No rule can mend that. The file has no time, so the first of one run and a further one of the last look the same, and need opposite answers. A needless partial mark is the lesser harm.
+Feed the empty file after the others have begun.
 
-**Tests.** `agents::an_idle_links_empty_captures_…` in `crates/cli` fails with the binary from before the fix.
-`an_empty_feed_has_had_its_part_…` in `crates/cluster` failed with its first form.
+**Cost.** A copy of an empty file counts as another capture.
+
+**Tests**, in `agents` of `crates/cli`. `an_idle_links_empty_captures_…` covers the fix, and `a_further_empty_capture_…` was seen to fail with the second attempt.
+`an_empty_capture_that_is_fed_first_…` feeds the same files as that one, and is expected to fail.

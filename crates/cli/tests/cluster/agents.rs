@@ -10,7 +10,7 @@ use std::time::Duration;
 use crosstap_agent::history::{self, Event};
 use crosstap_config::{Config, Identity};
 use crosstap_export::Labels;
-use crosstap_protocol::status::TapState;
+use crosstap_protocol::status::{Status, TapState};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Handshake, PartialReason, Record};
 
@@ -140,24 +140,51 @@ fn an_idle_links_empty_captures_take_part_in_one_run_after_another() {
         let empty = &fs::read(a).unwrap()[..PCAP_HEADER_BYTES];
         fs::write(rig.dir.path().join(format!("{hour}.pcap")), empty).unwrap();
         let idle = format!("tap --name idle --read {hour}.pcap");
-        if hour == 2 {
-            succeed(&mut rig.command(&idle));
-        }
         let busy = Job::start(&mut rig.command("tap --name a --read a.pcap"));
-        if hour == 1 {
-            rig.cluster
-                .wait_for("the run", LIMIT, |status| status.taps[1].state == TapState::Awaited)
-                .unwrap();
-        }
-        if hour < 2 {
-            succeed(&mut rig.command(&idle));
-        }
+        let has_begun = |status: &Status| hour == 0 || status.taps[1].state == TapState::Awaited;
+        rig.cluster.wait_for("the run", LIMIT, has_begun).unwrap();
+        succeed(&mut rig.command(&idle));
         busy.succeeds();
         rig.cluster.wait_until_finished().unwrap();
         succeed(&mut rig.command(&idle));
     }
     let records = read(&rig.sink(), &mut Labels::default());
     assert!(!records.is_empty() && records.iter().all(|record| record.missing_taps.is_empty()));
+}
+
+/// Feeds both taps, then an empty file of `b`, and then `a`'s next hour. Counts that hour's records: the partial
+/// ones, and all.
+fn records_after_an_empty_capture_between_two_runs() -> (usize, usize) {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    let [a, _] = two_files(&rig, "seed=1,pps=400");
+    fs::write(rig.dir.path().join("empty.pcap"), &fs::read(a).unwrap()[..PCAP_HEADER_BYTES]).unwrap();
+    succeed(&mut rig.command("replay a.pcap b.pcap"));
+    rig.cluster.wait_until_finished().unwrap();
+    let earlier = read(&rig.sink(), &mut Labels::default());
+    assert!(earlier.iter().all(|record| record.missing_taps.is_empty()));
+    succeed(&mut rig.command("admin set --max-lag 5s"));
+    two_files(&rig, "seed=2,pps=400,start=1767229200");
+    succeed(&mut rig.command("tap --name b --read empty.pcap"));
+    succeed(&mut rig.command("tap --name a --read a.pcap"));
+    rig.cluster.wait_until_finished().unwrap();
+    let records = read(&rig.sink(), &mut Labels::default());
+    let partial = records.iter().filter(|record| !record.missing_taps.is_empty()).count();
+    assert!(records.len() > earlier.len());
+    (partial, records.len() - earlier.len())
+}
+
+#[test]
+fn a_further_empty_capture_of_the_last_run_does_not_stand_for_its_tap_in_the_next() {
+    let (partial, all) = records_after_an_empty_capture_between_two_runs();
+    assert_eq!(partial, all, "records are whole without one of the taps");
+}
+
+/// An open bug, and the price of the test above: see journal/bugs/empty-capture-again.md.
+#[test]
+#[should_panic(expected = "records are partial though the link was idle")]
+fn an_empty_capture_that_is_fed_first_counts_for_its_run() {
+    let (partial, _) = records_after_an_empty_capture_between_two_runs();
+    assert_eq!(partial, 0, "records are partial though the link was idle");
 }
 
 /// An open bug: see journal/bugs/refused-start-of-a-recording.md.

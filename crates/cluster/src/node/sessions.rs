@@ -276,12 +276,7 @@ impl TapSession {
             let successor = Successor { is_queued: self.is_queued, waited_us: cx.now - waiting.since };
             let is_vacant =
                 has_waited && !is_attended && successor.may_take_over(departure, review.max_lag_us, cx.now);
-            let Hello { feed, live, .. } = hello;
-            Some(if is_expected_after_empty_feeds(&cluster, tap) {
-                TapChange::Admit { feed, live }
-            } else {
-                TapChange::Join { feed, live, is_vacant }
-            })
+            Some(TapChange::Join { feed: hello.feed, live: hello.live, is_vacant })
         };
         self.waiting = change.and(Some(waiting));
         if let Some(change) = change
@@ -366,16 +361,6 @@ fn rejection(
     }
 }
 
-/// A feed without a frame is over as soon as it has begun a run. It has had its part in that, unlike one that was
-/// refused for its age, and must not be waited for again. But if its tap was missing, it may be a late one of the last run.
-fn is_expected_after_empty_feeds(cluster: &ClusterState, expected: &Tap) -> bool {
-    let lowest_us = cluster.lowest_position_us();
-    let had_its_part =
-        |tap: &Tap| tap.until_us == Some(0) && tap.declared_version == expected.declared_version;
-    expected.is_expected()
-        && cluster.taps.iter().all(|tap| tap.retired || had_its_part(tap) || !tap.is_over(lowest_us))
-}
-
 /// A takeover goes by time, so it would skip some of these packets or count them twice.
 fn would_move_packets(tap: &Tap, hello: Hello) -> bool {
     !hello.live && tap.feed.is_some_and(|feed| differ_in_steps(feed.id, hello.feed))
@@ -384,39 +369,4 @@ fn would_move_packets(tap: &Tap, hello: Hello) -> bool {
 /// A replay finishes its tap. After that no gap would show that the tap's link goes unwatched.
 fn would_end_an_agent(tap: &Tap, hello: Hello) -> bool {
     hello.live && is_replay(hello.feed) && tap.is_live() && tap.feed.is_some_and(|feed| !is_replay(feed.id))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use crosstap_timing::SECOND;
-
-    use super::*;
-
-    #[test]
-    fn an_empty_feed_has_had_its_part_in_a_new_run_only_if_its_tap_was_not_missing_from_the_last() {
-        let join = |cluster: &mut ClusterState, tap, feed| {
-            cluster.change_tap_now(tap, TapChange::Join { feed, live: false, is_vacant: false });
-        };
-        let finish = |cluster: &mut ClusterState, tap, feed, until_us| {
-            let end = FeedEnd { until_us, broken: false, missing_from_us: None };
-            cluster.change_tap_now(tap, TapChange::Finish { feed, end });
-        };
-        let (busy, idle) = (0, 1);
-        for was_missing in [false, true] {
-            let cluster = &mut ClusterState::sample(&[SECOND; 2]);
-            finish(cluster, busy, 1, SECOND);
-            cluster.taps = Arc::new(vec![cluster.taps[0].clone(); 2]);
-            if was_missing {
-                join(cluster, busy, 2);
-                cluster.change_tap_now(idle, TapChange::Skip);
-                finish(cluster, busy, 2, SECOND);
-            }
-            join(cluster, idle, 3);
-            finish(cluster, idle, 3, 0);
-            assert!(cluster.taps[0].is_expected());
-            assert_eq!(is_expected_after_empty_feeds(cluster, &cluster.taps[0]), !was_missing);
-        }
-    }
 }

@@ -105,8 +105,8 @@ pub enum TapChange {
     Admit { feed: u64, live: bool },
     /// A recording that broke off is fed again, and now goes further.
     Resume { feed: u64 },
-    /// As `Admit`. If the tap had finished, so that its feed begins a new run, the other taps that had finished
-    /// are waited for again too. `is_vacant` says that the tap's present feed
+    /// As `Admit`, which only logs of 0.4.0 and before hold. If the tap had finished, so that its feed begins a new
+    /// run, the other taps that had finished are waited for again too. `is_vacant` says that the tap's present feed
     /// has no agent any more, so that the rest of a recording that has announced its end will not come.
     Join { feed: u64, live: bool, is_vacant: bool },
     /// A run goes on without a tap that it [expects](super::Tap::is_expected), which is missing until it is fed.
