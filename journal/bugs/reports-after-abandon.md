@@ -8,7 +8,11 @@ Open. Suspected by an independent tester of the core, and reproduced on a real n
 **Cause.** `abandon` takes the files out of the outbox, and nothing is written in their place. Reports read only the sink. They do leave out and note the later traffic
 that the loss of a shard's state has made partial.
 
+**Failed attempt.** The outbox knows each lost file's path, so an empty file there could mark the loss without a new format. This was tried by hand, on a sink that `analyze` wrote.
+`report loss` then names the minute, but calls the file damaged and exits with 1, as would every later report of that time. By the code, that minute could never be rolled up either.
+And a file can be in the sink while the outbox still lists it, so a mark that is written over it would destroy its last copy.
+
 **Why it stays.** Summaries can name only a tap as missing. A mark for lost files needs a new format for them, and a node that writes it although no traffic may follow.
-No fix was tried. It takes the loss of both copies and `--lose-data`, which says how many files go.
+It takes the loss of both copies and `--lose-data`, which says how many files go.
 
 **Test.** `a_report_says_that_summaries_of_its_time_were_abandoned` in `crates/cli` is expected to fail.
