@@ -24,12 +24,15 @@ Neither had a late record in those runs.
 `a_node_that_has_not_heard_of_its_fencing_…` in `crates/cli` is expected to fail. There no other node answers, so the node sees just what it would if they had died and the sink were back. It must publish then, since its copy
 may be the last. Only an answer before each write would close this, and a cluster without a quorum could then not empty its outbox.
 
-Two more are open. Its fixer found both by reading, and their tests in `review_tests.rs` are expected to fail. Neither fix below has been tried.
-- **Cached reads.** A node that most others do not remember, as at a start, needs a write and a read. If the others' mounts twice show its earlier mark, it exits although its sink is theirs. Nothing is lost.
-  The answers are those of a wrong sink, which must end a node at its start. A new file name for each mark would get past most caches, but changes the sink's layout. See `cached_reads_do_not_end_a_node_…`.
-- **A mount that is swapped for a copy of the sink within 5 s,** under a running node, goes unnoticed, and that node publishes to the copy. The copy has the marker and every mark, and the others remember the node.
-  0.5.0 noticed it if the node was fenced meanwhile, at the price above. Only a new mark that is read back by others shows it, and one before every upload would double a slow store's delay.
-  See `a_mount_that_is_swapped_for_a_copy_…`.
+**Cached reads** are open too. Its fixer found that by reading, the test in `review_tests.rs` is expected to fail, and no fix has been tried.
+A node that most others do not remember, as at a start, needs a write and a read. If the others' mounts twice show its earlier mark, it exits although its sink is theirs. Nothing is lost.
+The answers are those of a wrong sink, which must end a node at its start. A new file name for each mark would get past most caches, but changes the sink's layout. See `cached_reads_do_not_end_a_node_…`.
+
+**A mount that was swapped for a copy of the sink within 5 s,** under a running node, went unnoticed, and that node published to the copy. Its fixer found that by reading. The copy has the marker and every mark, and the others remember the node.
+Now a node looks at the marker's device, inode and time of change after each upload. If they are not those that the others consented to, it keeps the file and asks about a new mark, as after a long outage.
+The time is there because a new mount can get the old one's device and inode. A block-level clone that keeps all three still passes, and a file system that changes them at every look would get no file accepted.
+It costs one more look at the marker for each file, and a new mark after each remount or `touch` of the marker. Files in flight lie in the copy as well.
+`a_mount_that_is_swapped_for_a_copy_…` was an expected failure, and passes unchanged. `a_node_goes_on_in_a_copy_…` shows that a swap under all nodes stops none for good. With three real nodes and one's link to the sink turned to a copy, the sink got all 600 records, and 410 with 0.5.0. No real mount was tried.
 
 **Cost.** Each boot holds the other nodes' uploads for a round trip, or for some seconds if most of them hang. If all others die within that round trip, the uploads wait until one is back; `crosstap_node_sink_up` stays 1 meanwhile.
 That is meant: the boot may have been on another sink, and a cluster with one running node of several commits nothing, so its records are late anyway. `a_node_that_hears_of_a_boot_and_then_from_nobody_…` tests it.

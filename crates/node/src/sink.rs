@@ -18,7 +18,7 @@ use bytes::Bytes;
 use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout;
 use crosstap_protocol::admin::NodeSpec;
-use crosstap_sink::Sink;
+use crosstap_sink::{Fingerprint, Sink};
 use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::{Notify, watch};
@@ -84,6 +84,11 @@ struct Health {
     outage_began: Option<Instant>,
     /// Most of the others publish, and know nothing of this node's sink. That lasts until they have found a new mark.
     is_outvoted: bool,
+    /// The directory that last took this node's mark, and the one that had done so when the others last consented.
+    marked: Option<Fingerprint>,
+    confirmed: Option<Fingerprint>,
+    /// A file has gone to another directory than the confirmed one. That counts as a long outage.
+    is_swapped: bool,
 }
 
 impl Health {
@@ -92,11 +97,22 @@ impl Health {
     }
 
     fn awaits_consent(&self) -> bool {
-        self.is_outvoted || self.is_in_long_outage()
+        self.is_outvoted || self.is_swapped || self.is_in_long_outage()
     }
 
     fn note_consent(&mut self) {
         (self.is_shared, self.outage_began, self.is_outvoted) = (true, None, false);
+        (self.confirmed, self.is_swapped) = (self.marked, false);
+    }
+
+    /// Whether a file that lies in this directory counts as published.
+    fn accepts(&mut self, directory: Option<Fingerprint>) -> bool {
+        if directory != self.confirmed && !std::mem::replace(&mut self.is_swapped, true) {
+            tracing::warn!(
+                "the sink's directory was remounted or replaced, so the other nodes are asked about it"
+            );
+        }
+        !self.is_swapped
     }
 }
 
@@ -151,19 +167,22 @@ impl NodeSink {
         }
         let (began, len) = (Instant::now(), bytes.len());
         let write = async {
-            Ok(if may_be_there {
+            let held = if may_be_there {
                 self.files().try_put_again(path, bytes, allowance).await?
             } else {
                 self.files().try_put(path, bytes, allowance).await.map(|()| Duration::ZERO)?
-            })
+            };
+            // A look before the write would miss a swap between the two.
+            Ok((held, self.files().fingerprint().await?))
         };
         let outcome = self.bounded_write(allowance, write).await;
         tracing::debug!(bytes = len, ms = began.elapsed().as_millis(), "published");
         self.0.health.lock().unwrap().failed_to_publish = outcome.is_err().then(Instant::now);
-        let held = outcome.as_ref().ok().copied();
+        let written = outcome.as_ref().ok().copied();
         self.note(outcome.map(drop));
+        let (held, _) = written.filter(|&(_, directory)| self.0.health.lock().unwrap().accepts(directory))?;
         // A write that hung may have ended in a sink that the others have left meanwhile.
-        let (held, ended) = (held?, Instant::now());
+        let ended = Instant::now();
         self.is_cleared().await.then(|| held + ended.elapsed())
     }
 
@@ -388,7 +407,12 @@ impl NodeSink {
     async fn write_mark(&self) -> anyhow::Result<()> {
         self.look_for_marker().await?;
         let (path, text) = (mark_path(&self.0.node), mark_text(self.0.mark.load(Relaxed)));
-        let write = async { Ok(self.files().try_put(&path, text.into(), Duration::ZERO).await?) };
+        let write = async {
+            let directory = self.files().fingerprint().await?;
+            self.files().try_put(&path, text.into(), Duration::ZERO).await?;
+            self.0.health.lock().unwrap().marked = directory;
+            Ok(())
+        };
         self.bounded_write(Duration::ZERO, write).await
     }
 

@@ -11,6 +11,6 @@ mod walk;
 pub use audit::{Findings, Source, audit, inspect};
 pub use off_thread::off_thread;
 pub use records::read_records;
-pub use store::{Claim, Sink, SinkError};
+pub use store::{Claim, Fingerprint, Sink, SinkError};
 pub use summaries::{first_unkept_minute, read_minute, roll_up, roll_up_before};
 pub use walk::{MinuteWalk, Order, RecordWalk};

@@ -93,7 +93,7 @@ impl Nodes {
 async fn start_on(dir: &Path, running: &Running, nodes: std::ops::Range<u16>, sink: &str) -> NodeSink {
     let (path, mut started) = (dir.join(sink), Vec::<NodeSink>::new());
     fs::create_dir_all(&path).unwrap();
-    fs::write(path.join(layout::marker_name(&KEY)), "").unwrap();
+    fs::File::options().create(true).append(true).open(path.join(layout::marker_name(&KEY))).unwrap();
     for name in nodes.map(|node| format!("n{node}")) {
         fs::create_dir_all(dir.join(&name)).unwrap();
         let node = NodeSink::open(path.to_str().unwrap(), &name, KEY, &dir.join(&name)).unwrap();
@@ -232,9 +232,7 @@ async fn cached_reads_do_not_end_a_node_that_the_others_do_not_remember() {
     assert!(!exit.is_finished(), "a node with the right sink has exited");
 }
 
-/// An open bug: see journal/bugs/sink-moved-while-a-node-is-away.md.
 #[tokio::test]
-#[should_panic(expected = "it publishes to a copy that no other node has")]
 async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records() {
     let mut nodes = Nodes::start(3).await;
     let [own, theirs, copy] = ["old", "theirs", "copy"].map(|name| nodes.dir.path().join(name));
@@ -255,6 +253,18 @@ async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records() {
         assert!(began.elapsed() < LIMIT, "it neither publishes nor asks");
         tokio::task::yield_now().await;
     }
+}
+
+#[tokio::test]
+async fn a_node_goes_on_in_a_copy_that_all_nodes_have_been_given() {
+    let nodes = Nodes::start(3).await;
+    let [own, copy, gone] = ["old", "copy", "gone"].map(|name| nodes.dir.path().join(name));
+    assert!(std::process::Command::new("cp").arg("-a").args([&own, &copy]).status().unwrap().success());
+    fs::rename(&own, gone).unwrap();
+    fs::rename(copy, &own).unwrap();
+    assert!(!nodes.publishes().await, "it has not asked the others");
+    until("the others have consented", || nodes.me.may_publish()).await;
+    assert!(nodes.publishes().await);
 }
 
 /// Peers that never answer. It passes on how long each question may take.

@@ -49,6 +49,14 @@ impl Content for Weak<Bytes> {
     }
 }
 
+/// Tells a marker from its copy. Another file system may get the same device and inode, but no copy of a file keeps its
+/// time of change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fingerprint {
+    file: (u64, u64),
+    changed: (i64, i64),
+}
+
 #[derive(Debug)]
 pub struct Directory {
     pub root: PathBuf,
@@ -71,6 +79,12 @@ impl Directory {
             })?;
         }
         Ok(root.into())
+    }
+
+    pub fn fingerprint(&self) -> io::Result<Option<Fingerprint>> {
+        let Some(marker) = &self.marker else { return Ok(None) };
+        let own = open_file(self.open()?, marker)?.metadata()?;
+        Ok(Some(Fingerprint { file: (own.dev(), own.ino()), changed: (own.ctime(), own.ctime_nsec()) }))
     }
 
     pub fn put(&self, path: &str, bytes: impl Content) -> io::Result<()> {

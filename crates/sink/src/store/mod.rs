@@ -10,6 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use directory::Directory;
+pub use directory::Fingerprint;
 use futures::{StreamExt, TryStreamExt, stream};
 use s3::Bucket;
 use tokio::time::timeout;
@@ -159,6 +160,12 @@ impl Sink {
 
     pub fn is_directory(&self) -> bool {
         matches!(self.store, Store::Directory(_))
+    }
+
+    /// That of the marker. A bucket has none.
+    pub async fn fingerprint(&self) -> Result<Option<Fingerprint>, SinkError> {
+        let Store::Directory(dir) = &self.store else { return Ok(None) };
+        self.describe("look at", "", on_disk(dir, "", |dir, _| dir.fingerprint()).await)
     }
 
     /// How many threads are in requests to a directory, also for callers that have given up. Clones of this count too.
