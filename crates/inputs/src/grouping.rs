@@ -31,11 +31,11 @@ pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: i64) -> anyhow::Result<
             (None, None) => listed.extend(files),
             (None, Some(folder)) => match without_namesake_copies(files)? {
                 files if grouper.is_sequence(&files) => found.entry(folder).or_default().push(files),
-                files => grouper.add_rotations(files, &mut found),
+                files => grouper.add_rotations(files, &mut found)?,
             },
         }
     }
-    grouper.add_rotations(without_namesake_copies(listed)?, &mut found);
+    grouper.add_rotations(without_namesake_copies(listed)?, &mut found)?;
 
     let mut taps = Vec::new();
     for (name, groups) in found {
@@ -78,14 +78,53 @@ struct Grouper {
 
 impl Grouper {
     /// Files are one tap's if their names differ only in numbers and dates, and each follows the one before.
-    fn add_rotations(&self, files: Files, found: &mut BTreeMap<String, Vec<Files>>) {
+    fn add_rotations(&self, files: Files, found: &mut BTreeMap<String, Vec<Files>>) -> anyhow::Result<()> {
         let alike = split_by(files, |file| {
             (file.is_pipe().then(|| file.path.clone()), Numbered::of(&file.path).texts)
         });
-        for files in alike.into_iter().flat_map(|files| self.sequences(files)) {
-            let name = names::rotation_name(&Vec::from_iter(files.iter().map(|file| &*file.path)));
-            found.entry(name).or_default().push(files);
+        for files in alike {
+            let groups = self.sequences(files);
+            self.refuse_split_rotation(&groups)?;
+            for files in groups {
+                let name = names::rotation_name(&Vec::from_iter(files.iter().map(|file| &*file.path)));
+                found.entry(name).or_default().push(files);
+            }
         }
+        Ok(())
+    }
+
+    /// One bad change of file must not turn a rotation into taps, whose clocks would then be "corrected".
+    /// Nor can it be joined: another tap's file may look the same.
+    fn refuse_split_rotation(&self, groups: &[Files]) -> anyhow::Result<()> {
+        /// Without dates in the names, this many changes of file must be sound for each that is not.
+        const SOUND_PER_BROKEN: usize = 3;
+        let group_of = BTreeMap::from_iter(
+            groups.iter().enumerate().flat_map(|(at, files)| files.iter().map(move |file| (&file.path, at))),
+        );
+        let is_split = |pair: &&[Arc<Input>]| group_of[&pair[0].path] != group_of[&pair[1].path];
+        let mut files = in_order(groups.concat());
+        files.retain(|file| file.head.first_us.is_some());
+        let serial = names::Serial::of(files.iter().map(|file| &*file.path));
+        for files in split_by(files, |file| serial.rest(&file.path)) {
+            let Some(split) = files.windows(2).find(is_split) else { continue };
+            let broken: Vec<_> =
+                files.par_windows(2).filter(|pair| !self.follows(&pair[0], &pair[1])).collect();
+            let sound = files.len() - 1 - broken.len();
+            let plausible = sound + broken.iter().filter(|pair| adjoins(&pair[0], &pair[1])).count();
+            let is_dated_rotation = serial.is_date && 2 * plausible >= files.len() - 1;
+            if is_dated_rotation || (1..=sound / SOUND_PER_BROKEN).contains(&broken.len()) {
+                let pair = broken.first().unwrap_or(&split);
+                bail!(
+                    "{} and {} seem to be files of one rotation, but overlap in time or show the same traffic; \
+                     write NAME= before the folder or each file, with one name if they are one tap's and with \
+                     several if they are not; if a file \
+                     begins with a stray timestamp, join the files into one",
+                    pair[0].name(),
+                    pair[1].name(),
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Files whose names differ in other letters may be a rotation too, or two taps across a route change.
@@ -160,19 +199,29 @@ impl Grouper {
     }
 
     fn follows(&self, earlier: &Arc<Input>, later: &Arc<Input>) -> bool {
-        let (Some(earlier_us), Some(later_us)) = (earlier.head.first_us, later.head.first_us) else {
+        if earlier.head.first_us.is_none() || later.head.first_us.is_none() {
             // Nothing tells an idle tap from an idle part of a rotation, but a counter or a date does.
             let has_long_number =
                 |file: &Input| Numbered::of(&file.path).numbers.iter().any(|n| names::digits(n) >= 4);
             return has_long_number(later)
                 || names::default_name(&earlier.path) == names::default_name(&later.path);
-        };
+        }
+        follows_in_time(earlier, later) && !clocks::show_the_same_traffic(earlier, later, self.tolerance_us)
+    }
+}
+
+fn follows_in_time(earlier: &Input, later: &Input) -> bool {
+    earlier.head.first_us.zip(later.head.first_us).is_some_and(|(earlier_us, later_us)| {
         // Frames from several queues overlap a little where the file is changed.
         let overlap_us = MAX_OVERLAP_US.min((later_us - earlier_us) / 10);
-        later_us > earlier_us
-            && earlier.end_by(later_us + overlap_us).is_some()
-            && !clocks::show_the_same_traffic(earlier, later, self.tolerance_us)
-    }
+        later_us > earlier_us && earlier.end_by(later_us + overlap_us).is_some()
+    })
+}
+
+/// Whether a file follows after a silence that is shorter than the one before it lasts.
+fn adjoins(earlier: &Input, later: &Input) -> bool {
+    let halfway_us = earlier.head.first_us.zip(later.head.first_us).map(|(a, b)| a.midpoint(b));
+    follows_in_time(earlier, later) && halfway_us.is_some_and(|us| earlier.end_by(us).is_none())
 }
 
 /// Keeps the files' order within each group.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::net::Ipv4Addr;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crosstap_capture::STDIN;
 
@@ -63,6 +63,45 @@ impl Numbered {
             rest = &rest[number.end..];
         }
         Numbered { texts, numbers }
+    }
+
+    /// Whether a number is a date, a field of one that begins with its year, or `dumpcap`'s counter before one.
+    fn is_in_date(&self, at: usize) -> bool {
+        let length = |at: usize| self.numbers.get(at).map_or(0, |number| digits(number));
+        let is_joined = |at: usize| self.texts[at].trim_matches(SEPARATORS).trim_matches('T').is_empty();
+        match length(at) {
+            DATE_DIGITS.. => true,
+            5 => length(at + 1) == 14,
+            4 if self.numbers[at].starts_with("20") && length(at + 1) == 2 && length(at + 2) == 2 => true,
+            2 | 4 => at > 0 && is_joined(at) && self.is_in_date(at - 1),
+            _ => false,
+        }
+    }
+}
+
+/// The numbers that would change from file to file, if names with the same texts were those of rotations.
+pub struct Serial {
+    places: Vec<usize>,
+    /// They are a date or a time. Otherwise it is the last number that varies, which may be a tap's.
+    pub is_date: bool,
+}
+
+impl Serial {
+    pub fn of<'a>(paths: impl Iterator<Item = &'a Path>) -> Serial {
+        let names = Vec::from_iter(paths.map(Numbered::of));
+        let varying = varying(&names);
+        let dates = Vec::from_iter(varying.iter().copied().filter(|&at| names[0].is_in_date(at)));
+        let is_date = !dates.is_empty();
+        Serial { places: if is_date { dates } else { Vec::from_iter(varying.last().copied()) }, is_date }
+    }
+
+    /// What the files of one rotation have in common: the folder, unless it is a day's, and the other numbers.
+    pub fn rest(&self, path: &Path) -> (Option<PathBuf>, Vec<String>) {
+        let mut numbers = Numbered::of(path).numbers;
+        self.places.iter().for_each(|&at| numbers[at].clear());
+        let is_days =
+            |folder: &&Path| folder.file_name().is_some_and(|name| is_date(&name.to_string_lossy()));
+        (path.ancestors().skip(1).find(|folder| !is_days(folder)).map(PathBuf::from), numbers)
     }
 }
 
@@ -198,6 +237,27 @@ mod tests {
             ("august-1.pcap august-2.pcap", "august"),
         ] {
             assert_eq!(rotation_name(&paths(files)), name);
+        }
+    }
+
+    #[test]
+    fn a_taps_number_is_no_part_of_a_date() {
+        for (files, is_date, is_one) in [
+            ("e-2026-01-01T10:59.pcap e-2026-01-02T11:00.pcap", true, true),
+            ("r_00001_20260101000000.pcapng r_00002_20260101000030.pcapng", true, true),
+            ("20260101/e-235900.pcap 20260102/e-000000.pcap", true, true),
+            ("a/e-235900.pcap b/e-000000.pcap", true, false),
+            ("tap01-20260101-1000.pcap tap02-20260101-1001.pcap", true, false),
+            ("20260101-1000-eth10.pcap 20260101-1001-eth11.pcap", true, false),
+            ("vlan2001-20260101.pcap vlan2002-20260101.pcap", false, true),
+        ] {
+            let paths = paths(files);
+            let serial = Serial::of(paths.iter().copied());
+            assert_eq!(
+                (serial.is_date, serial.rest(paths[0]) == serial.rest(paths[1])),
+                (is_date, is_one),
+                "{files}"
+            );
         }
     }
 

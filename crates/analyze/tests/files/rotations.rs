@@ -15,8 +15,12 @@ fn by_minute(frames: &[Frame]) -> Vec<(String, Vec<u8>)> {
     frames.chunk_by(|a, b| minute(a) == minute(b)).map(file).collect()
 }
 
+fn folder(files: &[(String, Vec<u8>)]) -> Folder {
+    Folder::of(&Vec::from_iter(files.iter().map(|(name, bytes)| (&**name, bytes.clone()))))
+}
+
 fn run(files: &[(String, Vec<u8>)]) -> Run {
-    Folder::of(&Vec::from_iter(files.iter().map(|(name, bytes)| (&**name, bytes.clone())))).run("east")
+    folder(files).run("east")
 }
 
 fn sorted(mut frames: Vec<Frame>) -> Vec<Frame> {
@@ -146,31 +150,84 @@ fn short_files_of_a_light_link_have_no_gaps_between_them() {
     assert!(!run(&short_files(&frames)).partial().contains(&true), "a complete rotation has partial records");
 }
 
-/// An open bug: see journal/bugs/short-files-of-a-rotation.md.
+/// The refusal names both files of the seam, and the way out.
+#[track_caller]
+fn assert_refused(files: &[(String, Vec<u8>)], seam: [usize; 2]) {
+    let Err(error) = folder(files).try_run("east") else { panic!("the rotation is split") };
+    let error = error.to_string();
+    assert!(error.contains("NAME=") && seam.iter().all(|&at| error.contains(&files[at].0)), "{error}");
+}
+
 #[test]
-#[should_panic(expected = "the rotation is split")]
-fn short_files_that_repeat_each_others_handshakes_are_one_tap() {
+fn short_files_that_repeat_each_others_handshakes_are_refused_unless_named() {
     let handshakes =
         (0..9).flat_map(|at| download(100 + at, i64::from(at) * 200_000, 0, 0).into_iter().take(2));
     let first = Vec::from_iter(handshakes);
     let mut retried = shifted(&first, 2 * SECOND);
     retried.iter_mut().for_each(|frame| frame.data[19] += 1);
-    let run = run(&short_files(&[first, retried].concat()));
-    assert_eq!(
-        (&run.taps[..], &run.offsets_us[..]),
-        (&["east".to_owned()][..], &[0][..]),
-        "the rotation is split"
-    );
+    let files = short_files(&[first, retried].concat());
+    assert_refused(&files, [0, 1]);
+    let run = folder(&files).run("east=east");
+    assert_eq!((run.taps, run.offsets_us), (vec!["east".to_owned()], vec![0]));
+}
+
+/// The third file's first frame is stamped 30 s early.
+fn with_a_stray() -> Vec<(String, Vec<u8>)> {
+    let mut files = by_minute(&light(1));
+    let mut third = during(&light(1), 120..180);
+    third[0].time_us -= 30 * SECOND;
+    files[2].1 = pcap(&third);
+    files
+}
+
+#[test]
+fn a_stray_timestamp_on_a_files_first_frame_does_not_split_a_rotation() {
+    assert_eq!(run(&by_minute(&light(1))).taps, ["east"]);
+    assert_refused(&with_a_stray(), [1, 2]);
+    assert_refused(&with_a_stray()[..3], [1, 2]);
+    for pattern in ["e-#", "e-2026-01-01_00-0#-00", "e_0000#_20260101000#00"] {
+        let mut files = with_a_stray();
+        for (at, file) in files.iter_mut().enumerate() {
+            file.0 = format!("east/{}.pcap", pattern.replace('#', &at.to_string()));
+        }
+        assert_refused(&files, [1, 2]);
+    }
+}
+
+#[test]
+fn a_broken_rotation_is_refused_beside_another_taps() {
+    let of_tap = |tap, (name, bytes): (String, _)| (name.replace("/e-", &format!("/e{tap}-")), bytes);
+    let second = by_minute(&light(2)).into_iter().map(|file| of_tap(2, file));
+    let with =
+        |first: Vec<_>| Vec::from_iter(first.into_iter().map(|file| of_tap(1, file)).chain(second.clone()));
+    assert_eq!(run(&with(by_minute(&light(1)))).taps, ["e1", "e2"]);
+    assert_refused(&with(with_a_stray()), [1, 2]);
+}
+
+#[test]
+fn taps_whose_names_differ_only_in_their_clocks_time_are_no_broken_rotation() {
+    let (clients, servers) = split(&light(1));
+    for (name, ahead_s) in [("east/e-20260101-000003.pcap", 3), ("east/e-20260101-010000.pcap", 3600)] {
+        let second = (name.into(), pcap(&shifted(&servers, ahead_s * SECOND)));
+        assert_eq!(run(&[("east/e-20260101-000000.pcap".into(), pcap(&clients)), second]).taps.len(), 2);
+    }
+}
+
+/// An open bug: see journal/bugs/stray-at-the-start-of-a-file.md.
+#[test]
+#[should_panic(expected = "the stray has a whole record")]
+fn a_stray_timestamp_from_before_a_named_rotation_has_no_whole_record() {
+    let mut files = by_minute(&light(1));
+    let mut third = during(&light(1), 120..180);
+    third[0].time_us -= 3600 * SECOND;
+    files[2].1 = pcap(&third);
+    assert_refused(&files, [2, 0]);
+    assert!(folder(&files).run("east=east").partial()[0], "the stray has a whole record");
 }
 
 /// An open bug: see journal/bugs/stray-at-the-start-of-a-file.md.
 #[test]
 #[should_panic(expected = "the rotation is split")]
-fn a_stray_timestamp_on_a_files_first_frame_does_not_split_a_rotation() {
-    let mut files = by_minute(&light(1));
-    assert_eq!(run(&files).taps, ["east"]);
-    let mut third = during(&light(1), 120..180);
-    third[0].time_us -= 30 * SECOND;
-    files[2].1 = pcap(&third);
-    assert_eq!(run(&files).taps, ["east"], "the rotation is split");
+fn a_stray_timestamp_between_just_two_files_does_not_split_them() {
+    assert_refused(&with_a_stray()[1..3], [0, 1]);
 }
