@@ -7,7 +7,9 @@
 
 **Cause.** What is older than the oldest record file counts as expired, but the oldest folder was taken for it.
 
-**Fix.** `records` passes over empty folders. Reports were not affected, and do not.
+**Fix.** For `records`, the files of the empty folders at the oldest end have expired if their summaries are over a day old. Reports were not affected.
+
+**A first form** asked for no age. The check of the promises then removed the only record file of a new sink, and `records` no longer missed it.
 
 **Cost.** One listing for each empty folder before the oldest file, in every run of `records`. With 29 days of them, a tester of the fix measured 5 s in place of 0.05 s, once.
 

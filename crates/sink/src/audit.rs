@@ -47,19 +47,22 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
 /// Checks the sink's files for these minutes. What is older than the oldest record file has expired, and the same
 /// goes for summaries unless they are the source.
 pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Findings, SinkError> {
-    let first = |root| async move {
-        let mut walk = MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst);
-        // A report needs no record file, and so need not wait for this.
-        if source == Source::Records { walk.next_with_files().await } else { walk.next().await }
-    };
+    let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst);
+    let first = |root| async move { walk(root).next().await };
     let (top, usual, long, summaries) =
         futures::try_join!(sink.top(), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
+    // A report needs no record file, and so need not wait for this.
+    let filled = match usual {
+        Some(_) if source == Source::Records => walk(RECORDS).next_with_files().await?.unwrap_or(u64::MAX),
+        minute => minute.unwrap_or(0),
+    };
     let mut audit = Audit {
         sink,
         source,
         began: SystemTime::now(),
         minutes: minutes.start.max(usual.into_iter().chain(long).min().unwrap_or(u64::MAX))..minutes.end,
         first_usual_minute: usual.unwrap_or(0),
+        first_filled_minute: filled,
         summaries_from: if source == Source::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) },
         open: Vec::new(),
         summaries_only: BTreeSet::new(),
@@ -83,6 +86,8 @@ struct Audit<'a> {
     began: SystemTime,
     minutes: Range<u64>,
     first_usual_minute: u64,
+    /// The folders from that minute to this one are empty, as expiry by age leaves them.
+    first_filled_minute: u64,
     /// Summaries before this minute have expired.
     summaries_from: u64,
     /// The record files that reach beyond the minutes checked so far.
@@ -244,11 +249,13 @@ impl Audit<'_> {
             if minute < self.first_usual_minute {
                 return Ok(None);
             }
-            let is_oldest_day = minute - self.first_usual_minute < EXPIRY_TIME.as_secs() / 60;
+            let is_oldest_day = minute.saturating_sub(self.first_filled_minute) < EXPIRY_TIME.as_secs() / 60;
             let age = self.age(holder).await?;
             if age < PUBLISHING_TIME || (is_oldest_day && age > EXPIRY_TIME) {
                 return Ok(None);
             }
+        } else if minute < self.first_filled_minute && self.age(holder).await? > EXPIRY_TIME {
+            return Ok(None);
         }
         let text = format!(
             "its record file is missing, or it is a copy. Reports count records of {} that look-ups do not find",

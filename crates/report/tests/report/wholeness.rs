@@ -163,8 +163,13 @@ async fn record_files_that_expire_may_leave_their_folders_behind() {
     for path in fixture.sink.list("connections").await.unwrap().iter().filter(is_old) {
         fs::remove_file(fixture.path(path)).unwrap();
     }
+    let names_the_oldest = |answer: &Answer| answer.1.iter().any(|problem| problem.contains("/08/00/"));
+    assert!(names_the_oldest(&fixture.found("").await), "files that are not a day old have not expired");
+    for path in fixture.sink.list("summaries").await.unwrap() {
+        fixture.set_age(&path, Duration::from_hours(25));
+    }
     let with_folders = fixture.found("").await;
-    assert!(with_folders.0 < ALL);
+    assert!(with_folders.0 < ALL && !names_the_oldest(&with_folders));
     for folder in ["connections/2027-01-15/08/00", "connections/2027-01-15/08/01", "connections/long"] {
         fs::remove_dir_all(fixture.path(folder)).unwrap();
     }
