@@ -249,7 +249,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A failover took 4.2 s after a leader's second term](bugs/stale-stutter.md)
 - [Restarting the pipe agent of a standby link made it missing for good](bugs/standby-pipe-dark-for-good.md)
 - [A step back at the end of a file had the next file left out](bugs/step-at-the-end-of-a-file.md)
-- [A stray timestamp on a file's first frame splits a rotation](bugs/stray-at-the-start-of-a-file.md)
+- [A stray timestamp on a file's first frame split a rotation](bugs/stray-at-the-start-of-a-file.md)
 - [A third site that had yet to start let one full disk stop all commits](bugs/third-site-yet-to-start.md)
 - [Two early records of one connection are two first pieces](bugs/two-early-records-of-one-connection.md)
 - [Two simulator seeds in which `status` showed too little lateness](bugs/two-seeds-that-count-too-little.md)
