@@ -73,7 +73,12 @@ impl Numbered {
             DATE_DIGITS.. => true,
             5 => length(at + 1) == 14,
             4 if self.numbers[at].starts_with("20") && length(at + 1) == 2 && length(at + 2) == 2 => true,
-            2 | 4 => at > 0 && is_joined(at) && self.is_in_date(at - 1),
+            2 | 4 if at > 0 && is_joined(at) && self.is_in_date(at - 1) => {
+                // Nothing belongs to a date after its seconds, or after a count of seconds since 1970.
+                let fields =
+                    (0..at).rev().take_while(|&before| self.is_in_date(before) && length(before) != 5);
+                length(at - 1) != 10 && fields.map(length).sum::<usize>() + length(at) <= 14
+            }
             _ => false,
         }
     }

@@ -205,6 +205,15 @@ fn a_broken_rotation_is_refused_beside_another_taps() {
 }
 
 #[test]
+fn a_taps_number_after_the_time_is_no_part_of_it() {
+    let (clients, servers) = split(&light(1));
+    let rename = |(name, bytes): (String, _)| (name.replace(".pcap", "-01.pcap"), bytes);
+    let mut files = Vec::from_iter(by_minute(&clients).into_iter().map(rename));
+    files.push((files[0].0.replace("-01.pcap", "-02.pcap"), pcap(&servers)));
+    assert_eq!(run(&files).taps.len(), 2);
+}
+
+#[test]
 fn taps_whose_names_differ_only_in_their_clocks_time_are_no_broken_rotation() {
     let (clients, servers) = split(&light(1));
     for (name, ahead_s) in [("east/e-20260101-000003.pcap", 3), ("east/e-20260101-010000.pcap", 3600)] {

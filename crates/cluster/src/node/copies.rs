@@ -30,7 +30,7 @@ pub(super) struct Copies {
     packs: BTreeMap<PackId, Vec<ObjectKey>>,
     down_since: BTreeMap<NodeId, SteadyTime>,
     next_survey: SteadyTime,
-    /// The objects that lack a copy, each with the number of stalls that it has been through.
+    /// The objects that lack a copy and are not this node's, each with the number of stalls that it has been through.
     short: BTreeMap<ObjectId, usize>,
     /// When a lacking copy was last made, or none was lacking, or a stall was counted.
     stall_from: SteadyTime,
@@ -46,6 +46,11 @@ pub(super) struct Copies {
     /// What the disk lacked at the last look, and when the next is due.
     lacking: Vec<ObjectId>,
     next_look: SteadyTime,
+}
+
+/// A survey goes through every delta of every shard. With very many, it must leave the node time to answer.
+fn survey_interval_us(cx: &Context) -> u64 {
+    SURVEY_US * (1 + cx.cluster.shards.len() as u64 / 10_000)
 }
 
 impl Copies {
@@ -64,7 +69,7 @@ impl Copies {
 
     pub fn inventory(&mut self, cx: &Context) -> Inventory {
         if cx.now >= self.next_look {
-            self.next_look = cx.now + SURVEY_US;
+            self.next_look = cx.now + survey_interval_us(cx);
             self.doubtful.retain(|&commit| !cx.cluster.is_decided(commit));
             let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
             let listed = cx.cluster.objects().filter(|object| object.holders.contains(&cx.me));
@@ -128,7 +133,7 @@ impl Copies {
             let objects = std::mem::take(&mut self.fetched);
             self.store(cx, cx.me, objects);
         } else if cx.now >= self.next_survey {
-            self.next_survey = cx.now + SURVEY_US;
+            self.next_survey = cx.now + survey_interval_us(cx);
             self.repair(cx, fetcher, budget_bytes);
         }
     }
@@ -158,14 +163,14 @@ impl Copies {
         let was_short = std::mem::take(&mut self.short);
         let mut is_moving = was_short.is_empty();
         for object in cluster.objects() {
-            let (repairers, stalls) =
-                (self.repairers(cx, object, rule, None), was_short.get(&object.id).copied());
+            let listed = object.holders.contains(&cx.me);
+            let repairers = if listed { Vec::new() } else { self.repairers(cx, object, rule, None) };
+            let stalls = was_short.get(&object.id).copied();
             if repairers.is_empty() {
                 is_moving |= stalls.is_some();
             } else {
                 self.short.insert(object.id, stalls.unwrap_or(0));
             }
-            let listed = object.holders.contains(&cx.me);
             if !listed && !repairers.iter().take(1 + stalls.unwrap_or(0)).any(|&node| node == cx.me) {
                 continue;
             }
@@ -438,5 +443,18 @@ mod tests {
     fn another_node_makes_the_copies_that_the_chosen_one_does_not() {
         assert_eq!(first_fetches(0), [0, 11, 21, 31]);
         assert_eq!(first_fetches(26), [0, 36, 46, 56], "no node steps in while copies are being made");
+    }
+
+    #[test]
+    fn surveys_are_rarer_with_very_many_shards() {
+        let waits_us = |shards| {
+            let ((mut cx, _), mut copies) = (holder_of_a_delta(), Copies::default());
+            let state = std::sync::Arc::make_mut(&mut cx.cluster);
+            state.shards.resize(shards, cluster("ab").shards[0].clone());
+            copies.inventory(&cx);
+            copies.tick(&mut cx, &mut Fetcher::default(), 0);
+            [copies.next_look - cx.now, copies.next_survey - cx.now]
+        };
+        assert_eq!([waits_us(1024), waits_us(65_535)], [[SECOND; 2], [7 * SECOND; 2]]);
     }
 }
