@@ -1,6 +1,6 @@
 # Every known bug
 
-The [README](../README.md#known-issues) lists those that are open, each with a test that is expected to fail. This page has the rest.
+The [README](../README.md#known-issues) lists those that are open, all but one with a test that is expected to fail. This page has the rest.
 
 ## Seen once, or suspected
 
@@ -9,11 +9,11 @@ No test shows these.
 | | |
 |---|---|
 | A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
+| Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Two holders that have both lost a piece, and both refuse writes, may count each other. Reasoned, not seen | [copies](bugs/holder-that-cannot-write-its-copy-again.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
 | `resume-after-eviction` has twice had a failover of 4.8 s, where 4 s are allowed, both times on a machine with several times more work than cores | [fault test](fault-test-results.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
-| In soaks with faults, an agent's resident memory grows by about 1 MiB a minute while its heap does not. Where that levels off was not measured | [soaks](bugs/growth-in-soaks.md) |
 
 ## Limits that are not counted as bugs
 
@@ -23,6 +23,7 @@ No test shows these.
 | The gates against the accuracy of 0209a84 and 0.3.0 fail a few cells: small ones, and those of [moved routes](bugs/late-start-at-a-route-change.md) | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
 | With a store that takes 3 s a request, a node's restart made 200 to 730 of 10,035 records late. That is two faults at once | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
+| An earlier run's empty capture that is fed after the next run has begun counts for that one. The two look the same | [empty captures](bugs/empty-capture-again.md) |
 | `cargo install --git` ignores the allocator's setting, so nodes take more memory within the same budget | [deployment](../docs/deployment.md) |
 
 These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
@@ -248,7 +249,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A single voter that was given a stale log blamed the network](bugs/stale-log-for-a-single-voter.md)
 - [A failover took 4.2 s after a leader's second term](bugs/stale-stutter.md)
 - [Restarting the pipe agent of a standby link made it missing for good](bugs/standby-pipe-dark-for-good.md)
-- [A step back at the end of a file had the next file left out](bugs/step-at-the-end-of-a-file.md)
+- [A step back at the end of a file has the next file left out](bugs/step-at-the-end-of-a-file.md)
 - [A stray timestamp on a file's first frame split a rotation](bugs/stray-at-the-start-of-a-file.md)
 - [A third site that had yet to start let one full disk stop all commits](bugs/third-site-yet-to-start.md)
 - [Two early records of one connection are two first pieces](bugs/two-early-records-of-one-connection.md)

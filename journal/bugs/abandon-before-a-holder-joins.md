@@ -15,6 +15,9 @@
 
 What is left is a holder that starts in the second or so between its last call and the commit. It was off when the order was given, and no check can come after the commit.
 
+**Open: a long pause.** Another tester showed that the others' calls fill a paused holder's accept queue in about 35 s. Its host then drops SYNs, as a dead one does, so no call can tell the two apart.
+A longer queue would only put that off. `a_holder_that_has_been_paused_for_long_…` is expected to fail.
+
 **Cost.** `abandon` waits for a call's time limit if a holder's host is silent. A holder that can never join has to be stopped first. So has a proxy at its address that takes calls and stays silent for 5 s.
 
 **Tests.** The three named `nothing_is_abandoned_that_…` in `crates/cli` were each seen to fail first.

@@ -22,3 +22,6 @@ Feed the empty file after the others have begun.
 
 **Tests**, in `agents` of `crates/cli`. `an_idle_links_empty_captures_…` covers the fix, and `a_further_empty_capture_…` was seen to fail with the second attempt.
 `an_empty_capture_that_is_fed_first_…` feeds the same files as that one, and is expected to fail.
+
+**A limit**, from an independent tester of the fix. The last run's empty file, fed after the next run has begun, counts for that run, whose records are then whole without the tap.
+It has the very bytes of that run's own empty file, so no rule can tell them apart.

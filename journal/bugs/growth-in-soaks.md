@@ -33,6 +33,16 @@ It logged the least heap in use in every 20 s:
 | in use | 100–103 | 96–100 | 97–100 | 97–100 | 100–103 |
 
 Meanwhile its resident memory rose from 148 to 183 MiB. So the growth is no leak: it is freed memory that the allocator keeps, after faults have filled the buffers.
-What is in use is bounded by `--buffer`. Where the allocator's share levels off was not measured, and a leak of under 10 MiB an hour would not have shown.
+What is in use is bounded by `--buffer`. A soak of 90 minutes on 0.5.0, with 12 pipes and 299 events on a shared machine, showed it level off. The medians of each quarter of an hour were
+172, 191, 200, 204, 204 and 206 MiB. The nodes' memory, threads, descriptors and disk stayed flat.
 
-**Tests.** `a_pool_closes_its_link_to_a_node_that_has_left` in `crates/net`, and `a_calendar_does_not_keep_the_memory_of_its_largest_burst` in `tools/traffic`.
+## Open: an agent calls retired nodes for ever
+**Found by** that longer soak. In its last half hour, the descriptors of an agent of two taps rose from 31 to 351, in steps of about 40 as nodes were retired.
+
+**Cause**, from the code. A tap never forgets a node. At an address that does not answer, its attempts to connect hold about 20 sockets. Restarting the agent frees them, if the node has left its file.
+
+**Not tried.** A node could be dropped when a newer list lacks it. But after a recovery from an older state it may be needed again, and an agent that had dropped it could hang.
+`a_node_that_has_left_the_cluster_is_not_called_for_ever` in `crates/protocol` is expected to fail.
+
+## Tests
+`a_pool_closes_its_link_to_a_node_that_has_left` in `crates/net`, and `a_calendar_does_not_keep_the_memory_of_its_largest_burst` in `tools/traffic`.

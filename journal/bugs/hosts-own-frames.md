@@ -48,3 +48,6 @@ Capture only the tunnel.
 `gaps::a_hosts_own_tcp_beside_the_tunnel_…` was an expected failure. `gaps::a_hosts_own_tcp_all_along_…` and `gaps::a_link_is_not_dark_when_…` guard against the two attempts.
 `gaps::a_hosts_steady_tcp_…` failed with the first form of the fix.
 `gaps::a_hosts_tcp_from_another_address_…`, `gaps::a_hosts_tcp_beside_vxlan_…` and `gaps::a_hosts_tcp_beside_plain_gre_…` are expected to fail.
+
+**Also open**, from an independent tester of the fix: the mirror's own steadiness goes by its TCP alone. If that has pauses and only its UDP is steady, the host's TCP hides darkness as in 0.5.0.
+`a_hosts_tcp_does_not_end_the_gap_of_a_mirror_…` is expected to fail. No fix was tried.

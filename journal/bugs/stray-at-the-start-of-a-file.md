@@ -27,3 +27,6 @@ Two taps' files in one folder are refused too, if their names differ only in the
 
 **Tests.** In `crates/analyze`, `rotations::a_stray_timestamp_on_a_files_first_frame_…` and `rotations::a_broken_rotation_is_refused_…` were seen to fail without the fix.
 The first had asked for one tap, and now asks for the refusal. `rotations::a_stray_timestamp_between_just_two_files_…` and `rotations::a_stray_timestamp_from_before_…` are expected to fail.
+
+**What the refusal broke.** An independent tester showed that a tap's number after the time, as in `cap-20260101-000000-01.pcap`, passed for part of it, and two sound taps were refused.
+A date now ends with its seconds. `a_taps_number_after_the_time_is_no_part_of_it` failed before.

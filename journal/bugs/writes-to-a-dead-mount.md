@@ -12,7 +12,7 @@ A write only borrows its file, so giving it up frees the memory. Its thread stay
 55 threads for a day. At 256 the node makes no more requests, and says to restart it. The leader's upkeep has one thread, and starts anew when a hang ends.
 
 An independent tester of the fix saw in the code that reads of other nodes' marks were left out. A node that cannot confirm its sink asks every 30 s, which would have used up the 256 threads in two hours.
-No mark is read during a hang now. `no_thread_is_spent_on_other_nodes_marks_…` was seen to fail first.
+That was never seen. A fix that read no mark during a hang was undone: another tester showed that a sound node then published nothing after its restart, if only the others' writes hung. 4,515 records were late.
 
 **Suspected** by that tester, and not reproduced: a hang that catches a request of the upkeep and no other starts no new upkeep. Health samples and roll-ups would stop until the leader changes.
 A dead mount is no such case unless it is replaced within a second, since the directory is probed that often.

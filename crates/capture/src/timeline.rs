@@ -175,11 +175,8 @@ impl Timeline {
         if self.passing {
             return self.given_us - self.shift_us;
         }
-        let newest = || self.unjudged.iter().rev().take(2).map(|frame| frame.time_us);
-        let clock_us = self.clock_us.unwrap_or(0);
-        // A step back that still waits for its witnesses, as it does at the end of a file.
-        let has_stepped = newest().filter(|stamp_us| stamp_us + JUMP_US < clock_us).count() == 2;
-        if has_stepped { newest().max() } else { newest().min().max(self.clock_us) }.unwrap_or(0)
+        let newest = self.unjudged.iter().rev().take(2).map(|frame| frame.time_us).min();
+        newest.max(self.clock_us).unwrap_or(0)
     }
 
     /// The time of a frame that follows the last one closely, while none is held. Any other frame

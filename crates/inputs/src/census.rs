@@ -65,6 +65,8 @@ struct Sent {
     /// When it last sent anything, and new bytes.
     last_us: u64,
     advanced_us: u64,
+    /// When it began to send new bytes after its last long pause.
+    advancing_from_us: u64,
 }
 
 /// What one tap shows of one use of a pair of addresses and ports.
@@ -87,12 +89,18 @@ struct Count {
     span_us: Option<(u64, u64)>,
 }
 
+/// A sender that has been idle for this long has not been waiting for ACKs meanwhile.
+const SENDERS_PAUSE_US: u64 = 3_000_000;
+
 impl Sent {
     fn add(&mut self, Parsed { brief, .. }: &Parsed, time_us: u64, counts_ack: bool) {
         let flags = brief.flags();
         self.last_us = time_us;
         let next_seq = self.next_seq.get_or_insert(brief.end);
         if brief.end != brief.seq() && ahead(brief.end, *next_seq) > 0 {
+            if time_us > self.advanced_us + SENDERS_PAUSE_US {
+                self.advancing_from_us = time_us;
+            }
             (*next_seq, self.advanced_us) = (brief.end, time_us);
         }
         if flags.any(Flags::SYN) {
@@ -265,11 +273,14 @@ pub fn lack_after(taps: &[CapturedTap], ended: usize, margin_us: u64) -> Option<
     };
     let lacks_acks = |uses: &&Vec<(usize, Use)>| {
         [(0, 1), (1, 0)].into_iter().any(|(own, other)| {
-            let advanced_us = uses.iter().map(|(_, of)| of.sides[own].advanced_us).max().unwrap_or(0);
+            let sides = uses.iter().map(|(_, of)| &of.sides[own]);
+            let (advanced_us, from_us) =
+                sides.map(|sent| (sent.advanced_us, sent.advancing_from_us)).max().unwrap_or_default();
             let last_answer = uses.iter().map(|(tap, of)| (of.sides[other].last_us, *tap)).max();
             // If the tap that has shown them last ends too, its own end is judged.
             let is_unanswered = |(answered_us, tap): (u64, usize)| {
-                advanced_us.min(taps[tap].last_us().unwrap_or(0)) > answered_us + UNUSUAL * margin_us
+                advanced_us.min(taps[tap].last_us().unwrap_or(0))
+                    > answered_us.max(from_us) + UNUSUAL * margin_us
             };
             uses.iter().any(|(tap, of)| *tap == ended && of.sides[other].highest_ack.is_some())
                 && last_answer.is_some_and(is_unanswered)

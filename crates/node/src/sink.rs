@@ -285,10 +285,6 @@ impl NodeSink {
         };
         let (sink, path) = (self.clone(), mark_path(node));
         let read = async move {
-            // Each read would keep a thread, and a node that cannot confirm its sink asks without end.
-            if sink.hangs() {
-                return None;
-            }
             match sink.files().get(&path).await {
                 Ok(bytes) => Some(bytes == mark_text(mark)),
                 Err(error) => error.is_not_found().then_some(false),

@@ -488,6 +488,19 @@ fn acks_that_come_back_to_the_link_of_a_large_capture_are_a_gap() {
 }
 
 #[test]
+fn clients_that_vanish_after_a_move_are_no_acks_that_came_back() {
+    // Each server is answered at tap c, speaks once more after 6 s, and gets no answer.
+    let one = |at: u16| download(200 + at, 6 * SECOND + i64::from(at) * 50, 9, 2 * SECOND);
+    let (acks, data) = split(&merged(&Vec::from_iter((0..6).flat_map(one)), &[]));
+    let long = |at: u16| download(100 + at, i64::from(at) * 50, 170, 100_000);
+    let (more_acks, more_data) = split(&during(&merged(&Vec::from_iter((0..90).flat_map(long)), &[]), 0..16));
+    let acks = merged(&during(&acks, 0..9), &more_acks);
+    let a = merged(&[during(&data, 0..9), during(&data, 14..15)].concat(), &more_data);
+    let files = [("a", pcap(&a)), ("b", pcap(&during(&acks, 0..7))), ("c", pcap(&during(&acks, 7..99)))];
+    assert!(!Folder::of(&files).run("a b c").records.iter().any(|record| record.missing_taps.contains(&1)));
+}
+
+#[test]
 fn acks_that_move_have_not_come_back_if_others_never_showed_or_their_new_capture_stops() {
     let one_way = Vec::from_iter((0..20).flat_map(|at| download(200 + at, 0, 150, 100_000)));
     assert!(!is_missing_after_acks_move(10_000, 99, true, &split(&one_way).1));

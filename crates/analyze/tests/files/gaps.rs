@@ -527,7 +527,7 @@ fn is_dark_beside(wrap: impl Fn(&Frame) -> Frame, own: impl Fn(i64) -> Frame) ->
     has_gap(&[&before, &Vec::from_iter((9..18).map(own)), &after])
 }
 
-/// An open bug, like the next two: see journal/bugs/hosts-own-frames.md.
+/// An open bug, like the next three: see journal/bugs/hosts-own-frames.md.
 #[test]
 #[should_panic(expected = "the host's own TCP passes for the mirror")]
 fn a_hosts_tcp_from_another_address_does_not_end_its_mirrors_gap() {
@@ -538,6 +538,28 @@ fn a_hosts_tcp_from_another_address_does_not_end_its_mirrors_gap() {
         frame
     };
     assert!(is_dark_beside(in_erspan, own), "the host's own TCP passes for the mirror");
+}
+
+#[test]
+#[should_panic(expected = "the host's own TCP passes for the mirror")]
+fn a_hosts_tcp_does_not_end_the_gap_of_a_mirror_that_is_steady_only_by_its_udp() {
+    const PROTOCOL: usize = 23;
+    let udp = |tick: i64| {
+        let mut frame = download(5, tick * 20_000, 0, 0).swap_remove(0);
+        frame.data[PROTOCOL] = 17;
+        frame
+    };
+    // Its TCP pauses for a third of every second.
+    let bursts = (0..60).flat_map(|at| download(100 + at, SECOND / 3 + i64::from(at) * 10_000, 60, SECOND));
+    let mut frames = Vec::from_iter(bursts.chain((0..2500).map(udp)));
+    frames.sort_by_key(|frame| frame.time_us);
+    let [before, after] =
+        [0..40, 48..50].map(|span| Vec::from_iter(during(&frames, span).iter().map(in_erspan)));
+    assert!(has_gap(&[&before, &after]), "it has no gap even beside a silent host");
+    assert!(
+        has_gap(&[&before, &Vec::from_iter((81..96).map(ssh)), &after]),
+        "the host's own TCP passes for the mirror"
+    );
 }
 
 #[test]

@@ -65,8 +65,8 @@ struct Settings {
     /// Serve each node's metrics and health on this port of its host
     #[arg(long, value_name = "PORT")]
     metrics_port: Option<u16>,
-    /// How many shards connections are spread over [default: 1024]
-    #[arg(long, value_name = "N")]
+    /// How many shards connections are spread over, up to 16384 [default: 1024]
+    #[arg(value_parser = clap::value_parser!(u16).range(..=16384), long, value_name = "N")]
     shards: Option<u16>,
     /// The span of capture time in one batch [default: 2s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]

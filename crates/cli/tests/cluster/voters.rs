@@ -202,6 +202,28 @@ fn nothing_is_abandoned_that_a_paused_node_holds() {
     fail_with(&mut rig.command("admin abandon --lose-data"), "node n2 runs");
 }
 
+/// An open bug: see journal/bugs/abandon-before-a-holder-joins.md.
+#[test]
+#[should_panic(expected = "a paused holder's files were abandoned")]
+fn a_holder_that_has_been_paused_for_long_keeps_its_files() {
+    let mut rig = with_files_on_two_learners();
+    rig.cluster.nodes[1].signal(Signal::STOP).unwrap();
+    rig.cluster.nodes[2].kill().unwrap();
+    wait(&mut rig, "miss its files", misses_both_learners);
+    // The others' calls fill its port's queue in time.
+    let address = rig.cluster.config.nodes[1].address.parse().unwrap();
+    while std::net::TcpStream::connect_timeout(&address, Duration::from_secs(2)).is_ok() {}
+    let outcome = rig.command("admin abandon --lose-data").output().unwrap();
+    assert!(!outcome.status.success(), "a paused holder's files were abandoned");
+}
+
+#[test]
+fn a_new_cluster_cannot_have_more_shards_than_a_failover_can_move() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut init = std::process::Command::new(env!("CARGO_BIN_EXE_crosstap"));
+    fail_with(init.arg("init").arg(dir.path()).args(["--tap", "a", "--shards", "16385"]), "16384");
+}
+
 #[test]
 fn nothing_is_abandoned_that_returns_while_another_holder_is_called() {
     let mut rig = with_files_on_two_learners();

@@ -71,11 +71,6 @@ impl NodeSink {
         Ok(outcome)
     }
 
-    /// Whether a request has been given up, and no write has returned since.
-    pub(super) fn hangs(&self) -> bool {
-        self.0.hangs.borrow().since.is_some()
-    }
-
     /// Returns when the sink next takes a write after a hang.
     pub async fn end_of_hang(&self) {
         let mut hangs = self.0.hangs.subscribe();
@@ -97,17 +92,5 @@ mod tests {
         assert_eq!(hangs.limit(began + HUNG_AFTER), 2 * HUNG_AFTER);
         hangs.note_write(Duration::from_secs(15));
         assert_eq!(hangs.limit(began + Duration::from_secs(86_400)), Duration::from_secs(30));
-    }
-
-    #[tokio::test]
-    async fn no_thread_is_spent_on_other_nodes_marks_during_a_hang() {
-        let dir = tempfile::tempdir().unwrap();
-        std::fs::write(dir.path().join(crosstap_export::layout::marker_name(&[1; 16])), "").unwrap();
-        let sink = NodeSink::open(dir.path().to_str().unwrap(), "n1", [1; 16], dir.path()).unwrap();
-        sink.write_mark().await.unwrap();
-        sink.0.hangs.send_modify(|hangs| hangs.since = Some(Instant::now()));
-        assert!(sink.answer("n1", sink.question()).await.is_none(), "it reads from a sink that hangs");
-        sink.write_mark().await.unwrap();
-        assert!(sink.answer("n1", sink.question()).await.unwrap().sees_mark);
     }
 }
