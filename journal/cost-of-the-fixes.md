@@ -2,6 +2,23 @@
 
 Each file in [bugs/](known-bugs.md) has its own cost. This is the sum.
 
+## From 0.5.0 to 0.6.0
+
+`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. No difference in speed shows.
+
+| | 0bfbd74 | ab95dbe4 |
+|---|--:|--:|
+| M packets per CPU-second | 4.00, 4.47, 4.41 | 4.33, 4.32, 4.43 |
+| resident bytes per connection | 453, 447, 432 | 439, 442, 506 |
+| worst delay, s | 19.7 to 19.8 | 19.8 to 19.9 |
+
+- A failover with [very many shards](bugs/h15-many-shards.md#again-in-060) is slower, and can stall.
+- Beside a [small node](bugs/small-node-among-large.md), large ones evict sooner.
+- A quiet pipe's records come up to 2 s later. Long pipes are parsed twice, and some sets of captures are read once more.
+- Some sound captures now have a gap, and some sets of files are refused that were split into taps.
+- The only voter waits at its start for voters in its file that were never added.
+- The wire has changed. The Raft log has a new kind of entry, deltas a new envelope, and a data directory one new file.
+
 ## From 0.4.0 to 0.5.0
 
 `crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. No difference shows.

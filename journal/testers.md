@@ -3,6 +3,28 @@
 Each tester was a model that wrote none of the code. It had the brief, the promises and the list of known bugs, and one part of the system. A find had to
 repeat on the unchanged programs, as separate processes, and vanish without its trigger. Each has a file in [bugs/](known-bugs.md).
 
+## In 0.5.0, and in its fixes
+
+| Part | Finds | The worst |
+|---|--:|---|
+| The cluster, and [every promise](promise-check-of-0.6.0.md) | 7 | Writes to a dead mount stopped all publishing |
+| Agents, captures, the sink and its readers | 11 | A retry called an unread file's packets counted |
+| The operator's tools | 5 | A disk from its time as the only voter ran the old cluster |
+| Fixes of 0.5.0 that had only been read | 6 | A route that came back went unmarked. No test noticed twelve edits that switched fixes off; each now has one |
+| Fixes in captures | 6 | Five were new: sound captures were marked or refused |
+| Fixes in nodes and voters | 4 | `abandon` did not look again after its wait |
+| Fixes in time and memory | 5 | All were new, and [half of one fix was undone](bugs/small-node-among-large.md) |
+| Fixes in agents | 2 | Both were new, and [half of one fix was undone](bugs/empty-capture-again.md) |
+| The second round, in nodes | 2 | One was new, and [that fix was undone](bugs/writes-to-a-dead-mount.md) |
+| The second round, in inputs | 3 | Two were new, and [one fix was undone](bugs/step-at-the-end-of-a-file.md) |
+| The third round | 2 | One was new: two sound taps were refused |
+
+They read every test that a fix had changed, and accepted all. These ask for less than before, or for something else:
+
+- Three expected failures asked for right records and now ask for a refusal: long pipes whose clocks differ, and two of split rotations.
+- The case of an empty capture that is fed first is [now expected to fail](bugs/empty-capture-again.md), as is [a step at a file's end](bugs/step-at-the-end-of-a-file.md). Both passed only with fixes that were undone.
+- The simulator's check of the late count [goes by the timeouts before a record's commit](bugs/two-seeds-that-count-too-little.md). That is looser if a later order shortens them, and stricter if it lengthens them.
+
 ## In 0.4.0, and in its fixes
 
 | Part | Finds | The worst |
