@@ -40,6 +40,9 @@ In 94 generated sets with a clean move, no count of partial records changed. Bot
 A tester of that fix had five clients vanish after a clean failover. Their servers' one late segment passed for 15 s of sending, and 276 of 300 records were partial. Now only the time since a sender's last
 pause of over 3 s counts. `ends::clients_that_vanish_after_a_move_…` failed before.
 
+**Open: a sender's pause.** Another tester showed that one late pause then hides a return again, as in 0.5.0: 20 of 22 records were whole and lacked ACKs. Summing the time of sending since the
+last answer was not tried. `ends::a_senders_pause_hides_no_acks_…` is expected to fail.
+
 **Open: needless gaps of a large move.** Any connection with untapped data makes it a gap, though it never passed the tap: a new one on the uncaptured link looks the same. Comparing their share before and after would
 miss a return of few connections, and was not tried. A long pipe cannot be read again to find out. And if the new tap's capture stops over a second before the others,
 the bytes that it lacks are a gap of the old tap too, from the move on. `ends::a_large_move_is_no_gap_beside_…` are expected to fail.

@@ -30,3 +30,5 @@ The first had asked for one tap, and now asks for the refusal. `rotations::a_str
 
 **What the refusal broke.** An independent tester showed that a tap's number after the time, as in `cap-20260101-000000-01.pcap`, passed for part of it, and two sound taps were refused.
 A date now ends with its seconds. `a_taps_number_after_the_time_is_no_part_of_it` failed before.
+Another tester showed that this is open after a time without seconds, or without a full date. `cap-20260101-0000-01` may well be a time to the second.
+`a_taps_number_after_a_time_without_seconds_…` is expected to fail.

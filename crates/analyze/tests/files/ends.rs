@@ -472,6 +472,21 @@ fn acks_that_come_back_to_a_link_whose_capture_has_stopped_are_a_gap() {
     assert!(run.records.iter().any(|record| !record.missing_taps.is_empty()), "the return is unnoticed");
 }
 
+/// An open bug: see journal/bugs/ends-among-short-connections.md.
+#[test]
+#[should_panic(expected = "the return is unnoticed")]
+fn a_senders_pause_hides_no_acks_that_came_back() {
+    let one = |at: u16| download(100 + at, i64::from(at) * 50, 2_200, 10_000);
+    let (acks, data) = split(&during(&merged(&Vec::from_iter((0..20).flat_map(one)), &[]), 0..20));
+    let is_noticed = |data: &[Frame]| {
+        let c = merged(&during(&acks, 7..10), &download(1, 0, 20, SECOND));
+        let files = [("a", pcap(data)), ("b", pcap(&during(&acks, 0..7))), ("c", pcap(&c))];
+        Folder::of(&files).run("a b c").records.iter().any(|record| record.missing_taps.contains(&1))
+    };
+    assert!(is_noticed(&data));
+    assert!(is_noticed(&[during(&data, 0..15), during(&data, 19..20)].concat()), "the return is unnoticed");
+}
+
 /// Whether tap b is missing, if the ACKs of long downloads move to tap c after 7 s. `others` pass tap a with the data.
 fn is_missing_after_acks_move(every_us: i64, c_until_s: i64, c_goes_on: bool, others: &[Frame]) -> bool {
     let one = |at: u16| download(100 + at, i64::from(at) * 50, (17 * SECOND / every_us) as u32, every_us);

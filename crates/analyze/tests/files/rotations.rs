@@ -111,7 +111,7 @@ fn a_step_back_among_the_last_frames_of_a_file_loses_no_file() {
     let before = during(&light(1), 0..100);
     let frames = [before.clone(), shifted(&during(&light(1), 100..999), -30 * SECOND)].concat();
     let whole = Folder::of(&[("t.pcap", pcap(&frames))]).run("t=*");
-    for frames_after in [2, 9, 40, 64, 65] {
+    for frames_after in [65, 64, 40, 9, 2] {
         let (first, second) = frames.split_at(before.len() + frames_after);
         let run = Folder::of(&[("t.pcap", pcap(first)), ("t.pcap1", pcap(second))]).run("t=*");
         assert_eq!(run.faults, [""; 0]);
@@ -210,6 +210,17 @@ fn a_broken_rotation_is_refused_beside_another_taps() {
 fn a_taps_number_after_the_time_is_no_part_of_it() {
     let (clients, servers) = split(&light(1));
     let rename = |(name, bytes): (String, _)| (name.replace(".pcap", "-01.pcap"), bytes);
+    let mut files = Vec::from_iter(by_minute(&clients).into_iter().map(rename));
+    files.push((files[0].0.replace("-01.pcap", "-02.pcap"), pcap(&servers)));
+    assert_eq!(run(&files).taps.len(), 2);
+}
+
+/// An open bug: see journal/bugs/stray-at-the-start-of-a-file.md.
+#[test]
+#[should_panic(expected = "seem to be files of one rotation")]
+fn a_taps_number_after_a_time_without_seconds_is_no_part_of_it() {
+    let (clients, servers) = split(&light(1));
+    let rename = |(name, bytes): (String, _)| (name.replace("00.pcap", "-01.pcap"), bytes);
     let mut files = Vec::from_iter(by_minute(&clients).into_iter().map(rename));
     files.push((files[0].0.replace("-01.pcap", "-02.pcap"), pcap(&servers)));
     assert_eq!(run(&files).taps.len(), 2);
