@@ -415,3 +415,10 @@ commit took the rest. That fits the full cores, but does not prove it. In the se
 
 Of 10,200 new simulator seeds at 8e587fd, nine fail. Seven are the [open bug of long site cuts](bugs/refused-within-max-lag.md), and [two](bugs/two-seeds-that-count-too-little.md)
 are not traced. The tracker's property tests pass with 2,000 seeds each, at 017ebbc.
+
+## For 0.6.0
+
+All 94 scenarios passed in one run at ab95dbe4, 32 side by side, with little else running.
+
+Of the 81 scripts that first showed the bugs of 0209a84, 75 passed at 1c4263fa, on a busy machine. One is the open bug of forged tunnels, and three failed in their set-up, two of them as on 0.5.0.
+The script of L5 ran out of time with files still in the outbox, and passed on dcffecae with less load. That of H15 showed [a slower failover](bugs/h15-many-shards.md#again-in-060).

@@ -11,6 +11,7 @@ No test shows these.
 | A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Two holders that have both lost a piece, and both refuse writes, may count each other. Reasoned, not seen | [copies](bugs/holder-that-cannot-write-its-copy-again.md) |
+| Under memory pressure and a changed `idle-timeout`, 40,230 records took up to 30.4 s in one run, and `status` counted none as late. Not traced | [promises](promise-check-of-0.6.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
 | `resume-after-eviction` has twice had a failover of 4.8 s, where 4 s are allowed, both times on a machine with several times more work than cores | [fault test](fault-test-results.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
