@@ -1,5 +1,8 @@
 //! A sink under an S3 prefix.
 
+mod answers;
+mod credentials;
+
 use std::error::Error;
 use std::io;
 use std::panic::AssertUnwindSafe;
@@ -68,11 +71,12 @@ impl Bucket {
             }
             None => DEFAULT_TIMEOUT,
         };
+        credentials::keep_one_source(&mut settings)?;
         let client = ClientOptions::new().with_connect_timeout(CONNECT_TIMEOUT).with_timeout_disabled();
         let client = client.with_dns_resolver(Arc::new(KeptNames(AssertUnwindSafe(Arc::new(names)))));
         let store = |client, max_retries, retry_timeout| {
             let backoff = BackoffConfig { max_backoff: MAX_BACKOFF, ..BackoffConfig::default() };
-            let builder = builder(client, &settings)?.with_bucket_name(bucket);
+            let builder = builder(client, &settings).with_bucket_name(bucket);
             let store = builder.with_retry(RetryConfig { backoff, max_retries, retry_timeout }).build();
             Ok::<_, String>(PrefixStore::new(store.map_err(|error| error.to_string())?, prefix.clone()))
         };
@@ -163,25 +167,19 @@ impl DnsResolver for KeptNames {
     }
 }
 
-fn builder(client: ClientOptions, settings: &[(String, String)]) -> Result<AmazonS3Builder, &'static str> {
+fn builder(client: ClientOptions, settings: &[(String, String)]) -> AmazonS3Builder {
     // Not every store has DeleteObjects, and files are deleted one at a time anyway.
     let mut builder = AmazonS3Builder::new().with_client_options(client).with_disable_bulk_delete(true);
+    builder = builder.with_http_connector(answers::Connector);
     for (key, value) in settings {
         if let Ok(key) = key.to_ascii_lowercase().parse() {
             builder = builder.with_config(key, value);
         }
     }
     let setting = |key| builder.get_config_value(&key);
-    // With none of these, the library would ask the cloud's metadata address unbidden.
-    let credentials = setting(AmazonS3ConfigKey::AccessKeyId)
-        .or(setting(AmazonS3ConfigKey::WebIdentityTokenFile).and(setting(AmazonS3ConfigKey::RoleArn)))
-        .or(setting(AmazonS3ConfigKey::MetadataEndpoint));
-    if credentials.is_none() {
-        return Err("there are no S3 credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY");
-    }
     let endpoint = setting(AmazonS3ConfigKey::S3Endpoint).or(setting(AmazonS3ConfigKey::Endpoint));
     let plain = endpoint.is_some_and(|endpoint| endpoint.starts_with("http://"));
-    Ok(if plain { builder.with_allow_http(true) } else { builder })
+    if plain { builder.with_allow_http(true) } else { builder }
 }
 
 fn parse(path: &str) -> io::Result<Path> {

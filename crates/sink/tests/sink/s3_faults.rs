@@ -110,3 +110,64 @@ async fn objects_that_only_mark_folders_are_no_files() {
     assert_eq!(roll_up(&sink).await.unwrap(), 0);
     assert!(sink.entries("").await.unwrap().files.is_empty());
 }
+
+#[tokio::test]
+async fn a_conflict_is_tried_again_and_never_means_that_the_file_exists() {
+    let (mock, sink) = start();
+    // More in a row than the client repeats a write by itself.
+    let mut requests = 0;
+    mock.set_faults(move |_, _| {
+        requests += 1;
+        (requests % 6 != 0).then_some(S3Fault::Status(409))
+    });
+    sink.put("a", file()).await.unwrap();
+    assert!(sink.claim("b", file()).await.unwrap().is_some());
+    let mut conflicts = false;
+    mock.set_faults(move |_, _| {
+        conflicts = !conflicts;
+        conflicts.then_some(S3Fault::Status(409))
+    });
+    assert!(sink.claim("b", "another's".into()).await.unwrap().is_none());
+    assert_eq!(sink.get("a").await.unwrap(), file());
+    sink.delete("a").await.unwrap();
+    assert_eq!(sink.list("").await.unwrap(), ["b"]);
+}
+
+#[tokio::test]
+async fn keys_that_are_no_paths_fail_no_listing() {
+    let mock = S3Mock::start();
+    let sink = Sink::open_s3("s3://bucket/sink", mock.settings()).unwrap();
+    for folder in ["sink", "sink/a"] {
+        for name in ["/notes.txt", "./x", "../x", "..", "tab\there", "nul&#0;", "line&#10;break/x"] {
+            mock.insert(&format!("{folder}/{name}"), b"");
+        }
+    }
+    ["sink/a/b&amp;c", "sink/a/d/", "sink/a/d/e"].iter().for_each(|key| mock.insert(key, b""));
+    assert_eq!(sink.list("").await.unwrap(), ["a/b&c", "a/d/e"]);
+    let (top, inner) = (sink.entries("").await.unwrap(), sink.entries("a").await.unwrap());
+    assert_eq!((top.files, top.folders), (vec![], vec!["a".to_owned()]));
+    assert_eq!((inner.files, inner.folders), (vec!["a/b&c".to_owned()], vec!["a/d".to_owned()]));
+}
+
+/// Every address is the mock's, which also serves the credentials as objects.
+#[tokio::test]
+async fn a_containers_credentials_are_used_unless_another_source_is_set() {
+    let (mock, token) = (S3Mock::start(), tempfile::NamedTempFile::new().unwrap());
+    let endpoint = mock.settings().into_iter().find(|(name, _)| name == "AWS_ENDPOINT").unwrap().1;
+    let keys = br#"{"AccessKeyId":"dummy","SecretAccessKey":"dummy","Token":"dummy","Expiration":"2999-01-01T00:00:00Z"}"#;
+    mock.insert("container", keys);
+    mock.insert("latest/meta-data/iam/security-credentials/", b"role");
+    mock.insert("latest/meta-data/iam/security-credentials/role", keys);
+    let container = [
+        ("AWS_ENDPOINT", endpoint.clone()),
+        ("AWS_CONTAINER_CREDENTIALS_FULL_URI", format!("{endpoint}/container")),
+        ("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token.path().display().to_string()),
+    ];
+    for other in [None, Some(("AWS_METADATA_ENDPOINT", endpoint))] {
+        let (asked, requests) = std::sync::mpsc::channel();
+        mock.set_faults(move |_, key| asked.send(key.to_owned()).ok().and(None));
+        let settings = container.iter().chain(&other).map(|(name, value)| (name.to_string(), value.clone()));
+        Sink::open_s3(S3Mock::SINK, settings).unwrap().put("a", file()).await.unwrap();
+        assert_eq!(requests.try_iter().any(|key| key == "container"), other.is_none());
+    }
+}
