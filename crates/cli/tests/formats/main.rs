@@ -1,5 +1,5 @@
 //! What an earlier release stored must open whole. `make-samples` and `make-ahead-sample` made
-//! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84 and `silent=1,silence=90s`.
+//! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84 and `v3/` with 80ce08a3, both with `silent=1,silence=90s`.
 //!
 //! The samples are never changed. Later releases may add columns and infer differently, so stored values are compared
 //! in the columns that the sample has, and connections that are analysed anew in those that state plain facts.
@@ -18,7 +18,7 @@ use harness::{Job, LIMIT, crosstap, fail_with, printed_counter, succeed};
 use tempfile::TempDir;
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
-const RELEASED: [&str; 2] = ["v1", "v2"];
+const RELEASED: [&str; 3] = ["v1", "v2", "v3"];
 const FACTS: &str = "client_ip,client_port,server_ip,server_port,first_seen,last_seen,\
                      c2s_sightings,s2c_sightings,c2s_bytes,s2c_bytes,c2s_taps,s2c_taps";
 
@@ -262,8 +262,16 @@ fn a_killed_cluster_of_version_1_carries_on_and_exports_every_packet_once() {
 
 #[test]
 fn a_killed_cluster_of_version_2_knows_its_dormant_connections_and_books_nothing_twice() {
-    let samples = Samples::copy("v2");
-    let (found, expected) = (carry_on(&samples, 30_000_000), samples.answer("whole-run.csv.gz"));
+    assert_dormant_connections_carry_on(Samples::copy("v2"), 30_000_000);
+}
+
+#[test]
+fn a_killed_cluster_of_version_3_knows_its_dormant_connections_and_books_nothing_twice() {
+    assert_dormant_connections_carry_on(Samples::copy("v3"), 24_000_000);
+}
+
+fn assert_dormant_connections_carry_on(samples: Samples, max_lag_us: u64) {
+    let (found, expected) = (carry_on(&samples, max_lag_us), samples.answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &["client_ip", "client_port", "first_seen", "resumed_from"]);
     let bytes =
         |record: &Row| ["c2s_bytes", "s2c_bytes"].map(|column| record[column].parse::<u64>().unwrap());
