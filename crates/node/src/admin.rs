@@ -88,7 +88,7 @@ async fn make_change(
         };
     let dated = AdminCommand { change, ..command };
     if outcome().is_none()
-        && let Err(error) = consensus.propose(StoredCommand::V2(Command::Admin(dated))).await
+        && let Err(error) = consensus.propose(StoredCommand::from(Command::Admin(dated))).await
     {
         return AdminReply::Unavailable(error.to_string());
     }

@@ -132,7 +132,9 @@ impl Driver {
                 Output::Report(report) => self.reporter.send(self.node.cluster(), self.me, &report),
                 Output::Propose(command) => {
                     let consensus = self.services.consensus.clone();
-                    tokio::spawn(async move { consensus.propose(StoredCommand::V2(command)).await.is_ok() });
+                    tokio::spawn(
+                        async move { consensus.propose(StoredCommand::from(command)).await.is_ok() },
+                    );
                 }
                 Output::StepDown { heir } => {
                     let heir = heir.map(|node| self.node.cluster().member(node).spec.name.clone());

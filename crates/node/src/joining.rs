@@ -61,7 +61,7 @@ mod tests {
         let mut cluster =
             ClusterState::genesis(layout, rules.into(), names.iter().map(spec).collect(), Vec::new());
         Arc::make_mut(cluster.members.last_mut().unwrap()).membership = last;
-        Arc::new(Replica(StoredState::V2(Arc::new(cluster))))
+        Arc::new(Replica(StoredState::from(cluster)))
     }
 
     #[tokio::test]

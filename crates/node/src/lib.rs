@@ -105,7 +105,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let fits = || data_dir::fits_key(data_dir, &store, credentials.hash_key(), &genesis);
     data_dir::claim(data_dir, &marker, fits).await.with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
-    let replica = Replica(StoredState::V2(Arc::new(genesis)));
+    let replica = Replica(StoredState::from(genesis));
     let new_sink = NewSink { address: config.sink.clone(), marker, data_dir: data_dir.clone() };
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),

@@ -57,3 +57,12 @@ fn the_version_ends_in_a_digest_of_every_message() {
         "a message has changed, so WIRE_VERSION in crates/net/src/service.rs must end in {digest}"
     );
 }
+
+/// Old snapshots are read with some of today's types, which postcard reads by position.
+#[test]
+fn the_states_of_earlier_releases_keep_their_layout() {
+    let is_old = |line: &String| line.starts_with("variant 0 V1") || line.starts_with("variant 1 V2");
+    let lines = Vec::from_iter(layout::<StoredState>().into_iter().filter(is_old));
+    let digest = crc32fast::hash(lines.concat().as_bytes());
+    assert_eq!(digest, 1509003987, "copy the changed type's old definition to cluster/src/state/v2");
+}

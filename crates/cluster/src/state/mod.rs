@@ -17,6 +17,7 @@ mod tap;
 #[cfg(test)]
 pub(crate) mod tests;
 mod v1;
+mod v2;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

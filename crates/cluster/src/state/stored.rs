@@ -7,38 +7,58 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Command, v1};
+use super::{ClusterState, Command, v1, v2};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoredCommand {
     V1(v1::Command),
     V2(Command),
+    V3(Command),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoredState {
     V1(Box<v1::ClusterState>),
-    V2(Arc<ClusterState>),
+    V2(Box<v2::ClusterState>),
+    V3(Arc<ClusterState>),
+}
+
+impl From<Command> for StoredCommand {
+    fn from(command: Command) -> StoredCommand {
+        StoredCommand::V3(command)
+    }
+}
+
+impl From<ClusterState> for StoredState {
+    fn from(cluster: ClusterState) -> StoredState {
+        StoredState::V3(Arc::new(cluster))
+    }
 }
 
 impl StoredState {
     pub fn current(&self) -> Arc<ClusterState> {
         match self {
-            StoredState::V1(old) => Arc::new(old.upgrade()),
-            StoredState::V2(cluster) => cluster.clone(),
+            StoredState::V1(old) => Arc::new(old.upgrade().upgrade()),
+            StoredState::V2(old) => Arc::new(old.upgrade()),
+            StoredState::V3(cluster) => cluster.clone(),
         }
     }
 
     pub fn apply(&mut self, command: &StoredCommand) {
         match (&mut *self, command) {
-            (StoredState::V2(cluster), StoredCommand::V2(command)) => Arc::make_mut(cluster).apply(command),
+            (StoredState::V3(cluster), StoredCommand::V3(command)) => Arc::make_mut(cluster).apply(command),
+            (StoredState::V2(old), StoredCommand::V2(command)) => old.apply(command),
             (StoredState::V1(old), StoredCommand::V1(command)) => old.apply(command),
-            (StoredState::V1(_), StoredCommand::V2(_)) => {
-                *self = StoredState::V2(self.current());
+            (StoredState::V1(old), _) => {
+                *self = StoredState::V2(Box::new(old.upgrade()));
                 self.apply(command);
             }
-            (StoredState::V2(_), StoredCommand::V1(_)) => {
-                unreachable!("a release that writes version 1 can neither read nor be sent a later entry")
+            (StoredState::V2(_), StoredCommand::V3(_)) => {
+                *self = StoredState::V3(self.current());
+                self.apply(command);
+            }
+            (StoredState::V2(_) | StoredState::V3(_), _) => {
+                unreachable!("an earlier release can neither read nor be sent a later one's entry")
             }
         }
     }
@@ -49,42 +69,54 @@ mod tests {
     use super::*;
     use crosstap_protocol::ids::NodeId;
     use crosstap_protocol::messages::{decode, encode};
+    use serde::de::DeserializeOwned;
 
-    /// Simulated runs of commit ea96e91: the first state, every command, and the last state.
-    const RUNS: [&[u8]; 2] = [include_bytes!("v1/taps.run"), include_bytes!("v1/nodes.run")];
+    /// Simulated runs of commits ea96e91 and 80ce08a3: the first state, every command, and the last state.
+    const RUNS_1: [&[u8]; 2] = [include_bytes!("v1/taps.run"), include_bytes!("v1/nodes.run")];
+    const RUNS_2: [&[u8]; 2] = [include_bytes!("v2/joining.run"), include_bytes!("v2/retiring.run")];
 
-    type Run = (v1::ClusterState, Vec<v1::Command>, v1::ClusterState);
+    type Run = (StoredState, Vec<StoredCommand>, StoredState);
+
+    fn read<S: Serialize + DeserializeOwned, C: Serialize + DeserializeOwned>(
+        bytes: &[u8],
+        state: fn(Box<S>) -> StoredState,
+        command: fn(C) -> StoredCommand,
+    ) -> Run {
+        let run: (Box<S>, Vec<C>, Box<S>) = decode(bytes).unwrap();
+        assert!(
+            encode(&run) == bytes,
+            "a type that an old version shares has changed; copy the old one there"
+        );
+        (state(run.0), run.1.into_iter().map(command).collect(), state(run.2))
+    }
+
+    fn runs() -> impl Iterator<Item = Run> {
+        let first = RUNS_1.map(|bytes| read(bytes, StoredState::V1, StoredCommand::V1));
+        first.into_iter().chain(RUNS_2.map(|bytes| read(bytes, StoredState::V2, StoredCommand::V2)))
+    }
 
     #[test]
     fn old_commands_do_what_they_did_in_the_release_that_wrote_them() {
-        for bytes in RUNS {
-            let run: Run = decode(bytes).unwrap();
-            assert!(
-                encode(&run) == bytes,
-                "a type that version 1 shares has changed; copy the old one to v1"
-            );
-            let (mut cluster, commands, last) = run;
+        for (mut cluster, commands, last) in runs() {
             commands.iter().for_each(|command| cluster.apply(command));
-            assert_eq!(cluster, last);
+            assert_eq!(cluster.current(), last.current());
         }
     }
 
     #[test]
     fn replicas_agree_wherever_their_snapshots_were_taken() {
-        let (first, commands, last): Run = decode(RUNS[0]).unwrap();
-        let mut expected = last.upgrade();
-        let boot = Command::Boot { node: NodeId(0), epoch: expected.member(NodeId(0)).epoch, nonce: 7 };
-        expected.apply(&boot);
-        assert_eq!(expected.member(NodeId(0)).boot_nonce, 7);
-
-        let log: Vec<_> =
-            commands.into_iter().map(StoredCommand::V1).chain([StoredCommand::V2(boot)]).collect();
-        let mut leader = StoredState::V1(Box::new(first));
-        for (index, command) in log.iter().enumerate() {
-            leader.apply(command);
-            let mut replica: StoredState = decode(&encode(&leader)).unwrap();
-            log[index + 1..].iter().for_each(|command| replica.apply(command));
-            assert_eq!(*replica.current(), expected, "from a snapshot after entry {index}");
+        for (mut leader, mut log, last) in runs() {
+            let mut expected = Arc::unwrap_or_clone(last.current());
+            let boot = Command::Boot { node: NodeId(0), epoch: expected.member(NodeId(0)).epoch, nonce: 7 };
+            expected.apply(&boot);
+            log.push(boot.into());
+            for (index, command) in log.iter().enumerate() {
+                leader.apply(command);
+                let mut replica: StoredState = decode(&encode(&leader)).unwrap();
+                log[index + 1..].iter().for_each(|command| replica.apply(command));
+                assert!(matches!(replica, StoredState::V3(_)));
+                assert_eq!(*replica.current(), expected, "from a snapshot after entry {index}");
+            }
         }
     }
 }

@@ -67,7 +67,7 @@ fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
 
 #[test]
 fn a_retirement_in_the_log_of_release_0_5_0_does_what_it_did() {
-    let mut stored = StoredState::V2(ClusterState::sample(&[10 * SECOND, 12 * SECOND]).into());
+    let mut stored = StoredState::V2(Box::new((&ClusterState::sample(&[10 * SECOND, 12 * SECOND])).into()));
     stored.apply(&crosstap_protocol::messages::decode(&[1, 6, 0, 7, 4, 1, b't']).unwrap());
     let tap = &stored.current().taps[0];
     assert_eq!((tap.retired, tap.until_us, tap.given_up_us), (true, Some(12 * SECOND), 12 * SECOND));

@@ -2,8 +2,7 @@
 //!
 //! Replicas take snapshots at different entries, so each replays a different part of an old log. They agree
 //! only if every entry is applied by the rules under which it was written. So these types and `apply` never
-//! change. Before one of the imported types changes, its old definition is copied here. Only `upgrade`
-//! changes with the current types.
+//! change. Before one of the imported types changes, its old definition is copied here.
 
 mod apply;
 mod upgrade;

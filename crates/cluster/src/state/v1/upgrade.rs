@@ -1,4 +1,4 @@
-//! From version 1's cluster state to today's. A field that is new gets its first value here.
+//! From version 1's cluster state to version 2's. A field that is new gets its first value here.
 //!
 //! Every replica must compute the same, so a value may follow from the old cluster state, but never from a node's
 //! configuration or clock.
@@ -8,27 +8,24 @@ use std::sync::Arc;
 use crosstap_tcp::Rules;
 
 use super::*;
-use crate::{settings, state};
+use crate::settings;
+use crate::state::{self, v2};
 
 /// The default when version 2 was new. It must not follow a later one.
 const RESUME_WINDOW_US: u64 = 600 * crosstap_timing::SECOND;
 
 impl ClusterState {
-    pub fn upgrade(&self) -> state::ClusterState {
+    pub fn upgrade(&self) -> v2::ClusterState {
         let Layout { shards, step_us, idle_timeout_us, max_skew_us } = self.layout;
         let rules = Rules { idle_timeout_us, resume_window_us: RESUME_WINDOW_US, max_skew_us };
         let is_live = self.taps.iter().any(|tap| tap.feed.is_some_and(|feed| feed.live));
-        state::ClusterState {
+        v2::ClusterState {
             layout: settings::Layout { shards, step_us },
             settings: state::Settings::new(rules.into()),
             version: self.version,
             placed_version: self.placed_version,
-            members: self
-                .members
-                .iter()
-                .map(|member| Arc::new(member.upgrade(is_live, idle_timeout_us)))
-                .collect(),
-            taps: Arc::new(self.taps.iter().map(Tap::upgrade).collect()),
+            members: self.members.iter().map(|member| member.upgrade(is_live, idle_timeout_us)).collect(),
+            taps: self.taps.iter().map(Tap::upgrade).collect(),
             shards: self.shards.iter().map(|shard| Arc::new(shard.upgrade())).collect(),
             totals: self.totals.upgrade(),
             gaps_us: self.gaps_us.clone(),
@@ -39,11 +36,11 @@ impl ClusterState {
 }
 
 impl Member {
-    fn upgrade(&self, is_live: bool, idle_us: u64) -> state::Member {
+    fn upgrade(&self, is_live: bool, idle_us: u64) -> v2::Member {
         let Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox } = self.clone();
         let outbox =
             outbox.into_iter().map(|(id, file)| (id, Arc::new(file.upgrade(is_live, idle_us)))).collect();
-        state::Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox }
+        v2::Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox }
     }
 }
 
@@ -58,8 +55,8 @@ impl OutboxFile {
 }
 
 impl Tap {
-    fn upgrade(&self) -> state::Tap {
-        state::Tap {
+    fn upgrade(&self) -> v2::Tap {
+        v2::Tap {
             spec: self.spec.clone(),
             from_us: self.from_us,
             until_us: self.until_us,

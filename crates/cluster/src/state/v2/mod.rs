@@ -1,0 +1,169 @@
+//! The cluster state as versions 2 and 3 of the Raft log store it.
+//!
+//! Their commands are still variants of today's [`Command`], and do to these fields what they always did. So an old
+//! command is applied by upgrading the state, applying it, and dropping the newer fields again. Every replica then gives
+//! those fields their first values at the same entry, wherever its snapshot was taken.
+//!
+//! The layout of these types never changes. Before one of the imported types changes, its old definition is copied here.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use crosstap_packet::TapId;
+use crosstap_protocol::admin::{NodeSpec, TapSpec};
+use crosstap_protocol::ids::{ObjectId, ShardId};
+use crosstap_protocol::status::{Membership, Totals};
+use serde::{Deserialize, Serialize};
+
+use super::{AdminLog, Command, Feed, OutboxFile, Settings, Shard, Stop};
+use crate::settings::Layout;
+use crate::state;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterState {
+    pub(super) layout: Layout,
+    pub(super) settings: Settings,
+    pub(super) version: u64,
+    pub(super) placed_version: u64,
+    pub(super) members: Vec<Member>,
+    pub(super) taps: Vec<Tap>,
+    pub(super) shards: Vec<Arc<Shard>>,
+    pub(super) totals: Totals,
+    pub(super) gaps_us: BTreeMap<TapId, u64>,
+    pub(super) admin_log: Arc<AdminLog>,
+    pub(super) stopped: BTreeMap<ShardId, Stop>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Member {
+    pub(super) spec: NodeSpec,
+    pub(super) membership: Membership,
+    pub(super) up: bool,
+    pub(super) epoch: u64,
+    pub(super) boot_nonce: u64,
+    pub(super) last_commit: u64,
+    pub(super) outbox: BTreeMap<ObjectId, Arc<OutboxFile>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tap {
+    pub(super) spec: TapSpec,
+    pub(super) from_us: u64,
+    pub(super) until_us: Option<u64>,
+    pub(super) declared_version: u64,
+    pub(super) changed_version: u64,
+    pub(super) given_up_us: u64,
+    pub(super) recovered_from_us: u64,
+    pub(super) broken: bool,
+    pub(super) missing_from_us: Option<u64>,
+    pub(super) retired: bool,
+    pub(super) feed: Option<Feed>,
+    pub(super) incarnation: u32,
+    pub(super) fenced: Vec<u64>,
+}
+
+impl ClusterState {
+    pub fn apply(&mut self, command: &Command) {
+        let mut cluster = self.upgrade();
+        cluster.apply(command);
+        *self = ClusterState::from(&cluster);
+    }
+
+    /// Gives each newer field its first value. Every replica must compute the same, so a value may follow from the old
+    /// state, but never from a node's configuration or clock.
+    pub fn upgrade(&self) -> state::ClusterState {
+        state::ClusterState {
+            layout: self.layout,
+            settings: self.settings.clone(),
+            version: self.version,
+            placed_version: self.placed_version,
+            members: self.members.iter().map(|member| Arc::new(member.upgrade())).collect(),
+            taps: Arc::new(self.taps.iter().map(Tap::upgrade).collect()),
+            shards: self.shards.clone(),
+            totals: self.totals,
+            gaps_us: self.gaps_us.clone(),
+            admin_log: self.admin_log.clone(),
+            stopped: self.stopped.clone(),
+        }
+    }
+}
+
+impl Member {
+    fn upgrade(&self) -> state::Member {
+        state::Member {
+            spec: self.spec.clone(),
+            membership: self.membership,
+            up: self.up,
+            epoch: self.epoch,
+            boot_nonce: self.boot_nonce,
+            last_commit: self.last_commit,
+            outbox: self.outbox.clone(),
+        }
+    }
+}
+
+impl Tap {
+    fn upgrade(&self) -> state::Tap {
+        state::Tap {
+            spec: self.spec.clone(),
+            from_us: self.from_us,
+            until_us: self.until_us,
+            declared_version: self.declared_version,
+            changed_version: self.changed_version,
+            given_up_us: self.given_up_us,
+            recovered_from_us: self.recovered_from_us,
+            broken: self.broken,
+            missing_from_us: self.missing_from_us,
+            retired: self.retired,
+            feed: self.feed,
+            incarnation: self.incarnation,
+            fenced: self.fenced.clone(),
+        }
+    }
+}
+
+impl From<&state::ClusterState> for ClusterState {
+    fn from(cluster: &state::ClusterState) -> ClusterState {
+        ClusterState {
+            layout: cluster.layout,
+            settings: cluster.settings.clone(),
+            version: cluster.version,
+            placed_version: cluster.placed_version,
+            members: cluster.members.iter().map(|member| Member::from(&**member)).collect(),
+            taps: cluster.taps.iter().map(Tap::from).collect(),
+            shards: cluster.shards.clone(),
+            totals: cluster.totals,
+            gaps_us: cluster.gaps_us.clone(),
+            admin_log: cluster.admin_log.clone(),
+            stopped: cluster.stopped.clone(),
+        }
+    }
+}
+
+impl From<&state::Member> for Member {
+    fn from(member: &state::Member) -> Member {
+        let state::Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox, .. } =
+            member.clone();
+        Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox }
+    }
+}
+
+impl From<&state::Tap> for Tap {
+    fn from(tap: &state::Tap) -> Tap {
+        Tap {
+            spec: tap.spec.clone(),
+            from_us: tap.from_us,
+            until_us: tap.until_us,
+            declared_version: tap.declared_version,
+            changed_version: tap.changed_version,
+            given_up_us: tap.given_up_us,
+            recovered_from_us: tap.recovered_from_us,
+            broken: tap.broken,
+            missing_from_us: tap.missing_from_us,
+            retired: tap.retired,
+            feed: tap.feed,
+            incarnation: tap.incarnation,
+            fenced: tap.fenced.clone(),
+        }
+    }
+}
