@@ -2,6 +2,7 @@
 
 use crosstap_analyze::{Analysis, Settings, open_taps};
 use crosstap_inputs::Options;
+use crosstap_record::{PartialReason, Record};
 
 use crate::build::*;
 
@@ -387,7 +388,9 @@ fn a_first_answer_that_a_retransmission_explains_is_no_step() {
     let resent = shifted(&first[3..4], 2 * SECOND);
     // Its original passed the ACK's tap, or came before the captures.
     for seen in [&first[..5], &first[4..5]] {
-        assert_left_alone(&run_sorted(&[seen, &a], &[&resent, &b]));
+        assert_spares_bystanders(&run_sorted(&[seen, &a], &[&resent, &b]), |record| {
+            record.client.port() == 1
+        });
     }
 }
 
@@ -418,7 +421,7 @@ fn assert_whole_records_have_both_sides(run: &Run) {
     let whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
     let mut whole = whole.filter(|record| inner_us.contains(&record.first_seen_us)).peekable();
     assert!(whole.peek().is_some());
-    let is_right = |record: &crosstap_record::Record| {
+    let is_right = |record: &Record| {
         (record.c2s.packets, record.s2c.packets) == (43, 43)
             && record.last_seen_us - record.first_seen_us < 2_000_000
     };
@@ -518,6 +521,16 @@ fn assert_left_alone(run: &Run) {
     assert!(!run.partial().contains(&true), "a record is partial");
 }
 
+/// No clock is corrected and no tap is missing. A record that `may_be_marked` is whole or `ambiguous`, and the others
+/// are whole.
+fn assert_spares_bystanders(run: &Run, may_be_marked: impl Fn(&Record) -> bool) {
+    assert_eq!(run.offsets_us, [0, 0]);
+    for record in &run.records {
+        let is_allowed = |reason| reason == PartialReason::Ambiguous && may_be_marked(record);
+        assert!(record.partial_reasons.iter().all(is_allowed), "{record:?}");
+    }
+}
+
 #[test]
 fn what_a_failover_resends_past_another_tap_is_no_offset() {
     let ((a, b), (acks, mut segments)) = (unrelated(), burst(100 * SECOND, 400));
@@ -549,7 +562,9 @@ fn a_long_queue_between_taps_in_series_is_no_gap() {
         frame.time_us += 2000 + queue_us;
         frame.data[22] -= 1;
     }
-    assert_left_alone(&run_sorted(&[&a], &[&b]));
+    // The queue holds packets for longer than clocks explain from 76 s on.
+    let is_queued = |record: &Record| record.last_seen_us > (START_US + 76 * SECOND) as u64;
+    assert_spares_bystanders(&run_sorted(&[&a], &[&b]), is_queued);
 }
 
 /// An open bug: see journal/bugs/clocks-compared-only-at-the-start.md.
@@ -568,7 +583,7 @@ fn an_offset_is_found_between_taps_that_share_traffic_only_for_a_while() {
     let ((a, b), (acks, segments)) = (unrelated(), burst(100 * SECOND, 400));
     let mut run = run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]);
     run.records.retain(|record| record.client.port() >= 30_000);
-    let is_right = |record: &crosstap_record::Record| record.last_seen_us - record.first_seen_us < 2_000_000;
+    let is_right = |record: &Record| record.last_seen_us - record.first_seen_us < 2_000_000;
     let mut whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
     assert!(whole.all(is_right), "a whole record is wrong");
 }
@@ -584,7 +599,7 @@ fn a_slew_between_taps_in_series_that_show_one_direction_is_a_gap() {
         frame.data[22] -= 1;
     }
     let run = run_sorted(&[&during(&a, 0..140)], &[&during(&b, 0..140)]);
-    let is_right = |record: &crosstap_record::Record| record.last_seen_us - record.first_seen_us < 2_000_000;
+    let is_right = |record: &Record| record.last_seen_us - record.first_seen_us < 2_000_000;
     let mut whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
     assert!(whole.all(is_right), "a whole record is wrong");
 }

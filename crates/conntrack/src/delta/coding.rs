@@ -2,7 +2,7 @@
 
 use std::num::NonZeroU32;
 
-use crosstap_tcp::{Connection, FIRST_FLAT_VERSION, FlatState, HalfOpen};
+use crosstap_tcp::{Connection, FIRST_FLAT_VERSION, FlatState, HalfOpen, STATE_VERSION};
 
 use super::patches::{Patch, Patches};
 use crate::booking::{Arena, Baseline};
@@ -96,7 +96,8 @@ impl Coded for Full {
         };
         Some(Full {
             exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()),
-            serial,
+            // A patch is read in the version of its whole entry, so an older entry takes none.
+            serial: serial.filter(|_| version == STATE_VERSION),
             ..Full::new(connection)
         })
     }

@@ -1,5 +1,6 @@
 mod bounds;
 mod bursts;
+mod clocks;
 mod copies;
 mod fast_path;
 mod handshakes;

@@ -1,12 +1,12 @@
 //! The general path for a direction with several vantages: decides whether a sighting is a copy, and analyses
 //! it.
 
-use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_packet::{Flags, Marks, Segment, TapId};
 
 use super::stall::Progress;
 use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
-use crate::dedup::same_tap::{Copied, Fingerprint};
+use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, fits_timer};
 
@@ -139,6 +139,7 @@ impl HalfConnection {
                 .for_each(|vantage| vantage.inherit(self));
         }
         let sighting = self.place(vantages, at, segment, fingerprint, context);
+        self.seen |= SeenFlags::AMBIGUOUS.only_if(self.contradicts_clocks(vantages, &sighting, context));
         let twin = sighting.joins.then(|| vantages.twin_of(&sighting)).flatten();
         if sighting.joins {
             if twin.is_none() {
@@ -177,6 +178,31 @@ impl HalfConnection {
         }
         vantages.review_join(self, context.ack);
         (observed, counted)
+    }
+
+    /// Whether another tap showed a packet longer ago than clocks within `max-skew` explain. A wrong clock, a long
+    /// queue and a resending past this tap look alike, and each would make another record right.
+    fn contradicts_clocks(&self, vantages: &Vantages, sighting: &PlacedSighting, context: &Context) -> bool {
+        let PlacedSighting { segment, fingerprint, joins, timely, .. } = *sighting;
+        let own = &vantages.list[sighting.at];
+        // With bare headers, a retransmission or a keep-alive looks like its original.
+        let is_bare = lacks_id_and_timestamp(segment);
+        let showed_long_ago = |other: &Vantage| {
+            (other.tap != own.tap && other.fingerprint == fingerprint)
+                && segment.short_time() - other.latest_us > context.lag_us
+        };
+        // A tap that trails shows the last packet before a pause well into that pause.
+        let ends_backlog = (joins || own.pending_copies > 0)
+            && !(timely && vantages.in_series())
+            && own.fingerprint != fingerprint
+            && (!is_bare || (own.missed == 0 && !joins))
+            && vantages.active().any(showed_long_ago);
+        let joins_late = (joins && !timely && own.tap != self.tap)
+            && sighting.coverage.repeated > 0
+            && !fingerprint.counts_up_from(self.fingerprint)
+            && (segment.marks.any(Marks::TIMESTAMPS) || segment.seq() == self.stream.start);
+        // Until the handshake is over, its retries may take any route.
+        (ends_backlog || joins_late) && !sighting.is_new() && self.has(SeenFlags::PLAIN_ACK)
     }
 
     /// Adds a segment to the union of the vantages.

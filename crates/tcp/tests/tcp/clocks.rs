@@ -1,0 +1,50 @@
+//! Connections that contradict their taps' clocks.
+
+use crosstap_record::PartialReason;
+
+use crate::script::*;
+
+/// Five seconds of steady data, and its acknowledgements.
+fn transfer(headers: Headers) -> Vec<Sighting> {
+    let sent_ms = |index: u32| 50.0 + 25.0 * f64::from(index);
+    let rest =
+        (0..200).flat_map(|index| [data(sent_ms(index), index), ack(sent_ms(index) + 10.0, index + 1)]);
+    dressed(after_handshake(rest), headers)
+}
+
+fn is_ambiguous(sightings: &[Sighting]) -> bool {
+    records(sightings).iter().all(|record| record.partial_reasons.contains(PartialReason::Ambiguous))
+}
+
+/// Adds a tap behind the client's, whose clock errs by what `error_ms` says of the time.
+fn in_series(sent: &[Sighting], error_ms: impl Fn(f64) -> f64) -> Vec<Sighting> {
+    let behind = sent.iter().filter(|own| own.tap == A).map(|own| own.routed(C, 1.0 + error_ms(own.ms())));
+    sent.iter().copied().chain(behind).collect()
+}
+
+#[test]
+fn a_tap_in_series_that_trails_by_more_than_clocks_explain_marks_the_record() {
+    for headers in ALL_HEADERS {
+        let sent = transfer(headers);
+        for (error_ms, is_marked) in
+            [(0.0, false), (480.0, false), (-480.0, false), (900.0, true), (-3e3, true)]
+        {
+            let offset = in_series(&sent, |_| error_ms);
+            assert_eq!(is_ambiguous(&offset), is_marked, "{headers:?}, offset of {error_ms} ms");
+            let slew = in_series(&sent, |ms| error_ms * (ms - 1_000.0).max(0.0) / 4_000.0);
+            assert_eq!(is_ambiguous(&slew), is_marked, "{headers:?}, slew to {error_ms} ms");
+            let step = in_series(&sent, |ms| if ms > 2_000.0 { error_ms.abs() } else { 0.0 });
+            assert_eq!(is_ambiguous(&step), is_marked, "{headers:?}, step of {error_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn a_retransmission_that_a_fast_clock_shows_first_is_no_late_copy() {
+    for headers in ALL_HEADERS {
+        let sent = dressed(after_handshake([data(50.0, 0), data(1_050.0, 0), ack(1_060.0, 1)]), headers);
+        let mut sightings = in_series(&sent, |_| -5.0);
+        sightings.retain(|own| own.tap != C || !(45.0..50.0).contains(&own.ms()));
+        assert!(!is_ambiguous(&sightings), "{headers:?}");
+    }
+}
