@@ -81,13 +81,14 @@ fn generations(count: u32, apart_us: u64) -> Vec<crosstap_record::Record> {
     }
     let records = sorted(shard.finish(end_of(&sightings)));
     assert_eq!(sightings_in(&records), sightings.len());
-    assert_eq!(records.len(), count as usize);
     records
 }
 
 #[test]
 fn a_port_reused_every_two_milliseconds_gives_one_whole_record_each_time() {
-    for record in generations(1500, 2 * MS) {
+    let records = generations(1500, 2 * MS);
+    assert_eq!(records.len(), 1500);
+    for record in records {
         assert_eq!((record.handshake, record.ending), (Handshake::Complete, Ending::Fin));
         assert!(record.partial_reasons.is_empty());
     }

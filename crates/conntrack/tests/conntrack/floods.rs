@@ -1,7 +1,7 @@
 //! What strangers send harms no connection on another key.
 
-use crosstap_packet::{Flags, Packet, Side};
-use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_packet::{Flags, Packet, Segment, Side, TapId};
+use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sightings_in, sorted};
@@ -108,16 +108,81 @@ fn what_follows_an_evicted_stray_says_so() {
     }
 }
 
+/// Makes the segment of a flood from a sound one and a random number.
+type Forge = fn(&mut Segment, u32);
+
+const FORGERIES: [(&str, Forge); 8] = [
+    ("random ACKs", |segment, random| (segment.seq, segment.ack, segment.len) = (random, !random, 0)),
+    ("random SYNs", |segment, random| (segment.seq, segment.flags, segment.len) = (random, Flags::SYN, 0)),
+    ("random flags", |segment, random| (segment.seq, segment.flags) = (random, Flags(random as u8 & 0x17))),
+    ("forty SYNs in turn", |segment, random| {
+        (segment.seq, segment.flags, segment.len) = ((random % 40) << 26, Flags::SYN, 0);
+    }),
+    ("one SYN with many TTLs", |segment, random| {
+        (segment.flags, segment.len, segment.ttl) = (Flags::SYN, 0, 32 + (random % 200) as u8);
+    }),
+    ("one segment", |_, _| {}),
+    ("data within the window", |segment, random| {
+        (segment.seq, segment.len) = (segment.seq.wrapping_add(random % 4_000_000), 10);
+    }),
+    ("data that runs away from its ACKs", |segment, _| {
+        segment.seq = segment.seq.wrapping_add((segment.time_us - START_US - 10 * MS) as u32 * 10_000);
+    }),
+];
+
+/// A connection, 400 ms of a flood at two taps on its ports, and a second later another connection there.
+fn flooded_key(forge: Forge, rng: &mut StdRng) -> Vec<(TapId, Packet)> {
+    let mut ends = Endpoints::new(1, 7);
+    let mut sightings = at_one_tap(ends.establish(START_US, MS));
+    let sound = ends.data(START_US);
+    for at in 0..200_000 {
+        let mut packet = sound;
+        (packet.segment.time_us, packet.segment.ip_id) = (START_US + 10 * MS + 2 * at, at as u16 | 1);
+        forge(&mut packet.segment, rng.random());
+        sightings.push((TapId::from(at > 199_000), packet));
+    }
+    sightings.extend(at_one_tap(Endpoints::new(1, 0x7345_6789).establish(START_US + 1_500 * MS, MS)));
+    sightings
+}
+
 #[test]
-fn on_a_swamped_key_only_the_newest_are_asked_and_every_record_is_partial() {
-    let mut ends: Vec<_> = (0..100).map(|number| Endpoints::new(1, number << 25)).collect();
-    let mut packets: Vec<_> = (0..).zip(&mut ends).map(|(at, ends)| ends.data(START_US + at)).collect();
-    packets.extend([ends[99].data(START_US + 100), ends[90].data(START_US + 101)]);
+fn a_flood_on_one_key_is_only_counted_in_a_marked_record_whatever_the_plan() {
+    let mut rng = StdRng::seed_from_u64(3);
+    for (name, forge) in FORGERIES {
+        let sightings = flooded_key(forge, &mut rng);
+        let [one, other] =
+            [(); 2].map(|()| sorted(Plan::random(&mut rng).run(&sightings, &[], end_of(&sightings))));
+        assert_same(&one, &other, 3);
+        assert_eq!(sightings_in(&one), sightings.len(), "{name}");
+        assert!(one.len() < 200, "{name}: {} records", one.len());
+
+        let flood = one.iter().max_by_key(|record| record.c2s.sightings + record.s2c.sightings).unwrap();
+        let direction = [&flood.c2s, &flood.s2c].into_iter().max_by_key(|side| side.sightings).unwrap();
+        assert_eq!((direction.retransmissions, &direction.taps[..]), (None, &[0, 1][..]), "{name}");
+        let (later, earlier): (Vec<_>, Vec<_>) =
+            one.iter().partition(|record| record.first_seen_us > START_US + SECOND);
+        assert!(
+            earlier.iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow)),
+            "{name}"
+        );
+        assert_eq!(
+            Vec::from_iter(later.iter().map(|record| record.handshake)),
+            [Handshake::Complete],
+            "{name}"
+        );
+    }
+}
+
+#[test]
+fn a_fast_connection_is_no_flood_though_its_ports_have_been_used_often() {
+    let mut ends: Vec<_> = (0..20).map(|number| Endpoints::new(1, number << 27)).collect();
+    let mut packets: Vec<_> =
+        (0..).zip(&mut ends).flat_map(|(at, ends)| ends.establish(START_US + at * 10 * MS, MS)).collect();
+    packets.extend((0..100_000).map(|at| ends[19].data(START_US + 200 * MS + at)));
     let mut shard = Shard::new();
     shard.feed(&at_one_tap(packets));
     let records = shard.finish(START_US + 60 * SECOND);
-    assert_eq!((records.len(), sightings_in(&records)), (101, 102));
-    assert!(records.iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow)));
+    assert_eq!(records.iter().filter(|record| record.partial_reasons.is_empty()).count(), 20);
 }
 
 #[test]

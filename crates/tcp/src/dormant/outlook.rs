@@ -20,6 +20,7 @@ impl Connection {
     pub fn may_go_on(&self) -> bool {
         let Ok(full) = self.full() else { return !self.is_closed() };
         match full.ending() {
+            _ if self.is_flooded() => false,
             Ending::Idle => true,
             Ending::Fin => !full.halves.iter().all(|sender| sender.has(SeenFlags::FIN)),
             _ => false,

@@ -1,0 +1,43 @@
+//! Decides when a key is flooded, so that its segments are only counted.
+//!
+//! One thread analyses all of a key's segments, and those that continue no connection plainly cost many times more than
+//! ordinary ones. The decision follows from the key's open connections alone, so it is the same after any failover.
+
+use crosstap_record::{Direction, PartialReason, Record};
+
+/// A connection is reviewed each time that it has had this many more sightings.
+const REVIEW_SIGHTINGS: u64 = 4_096;
+/// A key whose sightings are further apart than this, on average, is no burden however much each costs.
+const FLOOD_SPACING_US: u64 = 10;
+/// No path has enough taps, mirrors and loss to show each packet this often.
+const MOST_SIGHTINGS_PER_PACKET: u64 = 32;
+/// To ask more connections than this about each segment is a burden.
+const CROWD: usize = 8;
+
+/// How many segments a connection with so many `sightings` may take before its next review. Zero if that is due.
+#[inline]
+pub(crate) fn until_review(sightings: u64) -> usize {
+    if sightings == 0 {
+        REVIEW_SIGHTINGS as usize
+    } else {
+        (sightings.wrapping_neg() % REVIEW_SIGHTINGS) as usize
+    }
+}
+
+/// Whether the key is flooded, given the records so far of its `open` connections, oldest first, and which of them is
+/// about to take a segment.
+pub(crate) fn is_flooded(open: &[Record], taker: usize, now_us: u64) -> bool {
+    let sightings = |record: &Record| record.c2s.sightings.saturating_add(record.s2c.sightings);
+    let all_sightings = open.iter().map(sightings).fold(0, u64::saturating_add);
+    let is_fast = now_us.saturating_sub(open[0].first_seen_us) / FLOOD_SPACING_US < all_sightings;
+
+    let record = &open[taker];
+    let has = |reason| record.partial_reasons.contains(reason);
+    let new_packets =
+        |side: &Direction| side.packets.saturating_sub(side.retransmissions.unwrap_or(0).into());
+    let only_repeats = new_packets(&record.c2s).saturating_add(new_packets(&record.s2c))
+        < sightings(record) / MOST_SIGHTINGS_PER_PACKET;
+    // The newest connections are asked first, and the search ends at a certain fit.
+    let asked = if has(PartialReason::Ambiguous) { open.len() } else { open.len() - taker };
+    is_fast && (has(PartialReason::Overflow) || only_repeats || asked > CROWD)
+}

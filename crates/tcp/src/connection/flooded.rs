@@ -1,0 +1,95 @@
+//! A connection whose ports are flooded. It counts every segment on them and infers nothing more, so that a flood
+//! on one key, which only one thread can take, costs less than ordinary traffic.
+
+use crosstap_packet::{FlowKey, Segment, Side, TapId};
+use crosstap_record::{Direction, Path, Record, Taps};
+
+use super::{Connection, FullState, SeenFlags, State};
+use crate::stored::{Reader, Stored};
+use crate::{Rules, Sighting};
+
+/// A flood is over after a pause of this length.
+const FLOOD_PAUSE_US: u64 = 250_000;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Flooded {
+    /// As it was when the flood was found, but for its sightings and its last time.
+    pub full: FullState,
+    /// The taps of each side, in order.
+    taps: [Vec<TapId>; 2],
+}
+
+impl Connection {
+    /// From now on it only counts, and has the reason `overflow`.
+    pub fn begin_flood(&mut self, rules: &Rules) {
+        if self.is_flooded() {
+            return;
+        }
+        let mut full = self.read(rules, FullState::clone);
+        full.halves.iter_mut().for_each(|sender| sender.seen.insert(SeenFlags::OVERFLOW));
+        let taps = full.halves.each_ref().map(|sender| sender.taps().to_vec());
+        self.0 = State::Flooded(Box::new(Flooded { full, taps }));
+    }
+
+    #[inline]
+    pub fn is_flooded(&self) -> bool {
+        matches!(self.0, State::Flooded(_))
+    }
+
+    /// Counts `sightings` up to the flood's end, and returns how many that were. Only a flooded connection takes any.
+    pub fn count_flood(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
+        let State::Flooded(flooded) = &mut self.0 else { return 0 };
+        let takes = |&&(tap, segment): &&Sighting| {
+            let goes_on = flood_goes_on(flooded.full.last_us, segment.time_us, rules);
+            if goes_on {
+                flooded.count(tap, segment);
+            }
+            goes_on
+        };
+        sightings.iter().take_while(takes).count()
+    }
+}
+
+/// Whether a flood that was last seen at `last_us` takes a segment at `now_us`.
+#[inline]
+pub fn flood_goes_on(last_us: u64, now_us: u64, rules: &Rules) -> bool {
+    now_us.saturating_sub(last_us) < FLOOD_PAUSE_US && !rules.has_expired(last_us, now_us)
+}
+
+impl Flooded {
+    #[inline]
+    pub fn count(&mut self, tap: TapId, segment: &Segment) {
+        self.full.advance_to(segment.time_us);
+        self.full.halves[segment.sender as usize].count_sightings(1, segment.len);
+        let taps = &mut self.taps[segment.sender as usize];
+        if let Err(at) = taps.binary_search(&tap) {
+            taps.insert(at, tap);
+        }
+    }
+
+    pub fn record(&self, key: &FlowKey) -> Record {
+        let mut record = self.full.record(key);
+        let client = if record.client == key.endpoint(Side::Low) { Side::Low } else { Side::High };
+        for (side, direction) in [(client, &mut record.c2s), (client.other(), &mut record.s2c)] {
+            let Direction { sightings, sighted_bytes, packets, bytes, .. } = *direction;
+            let taps = if sightings == 0 { Taps::new() } else { Taps::from_slice(&self.taps[side as usize]) };
+            *direction = Direction { sightings, sighted_bytes, packets, bytes, taps, ..Direction::default() };
+        }
+        record.path = Path::of(&record.c2s.taps, &record.s2c.taps, record.path != Path::NoReply);
+        record
+    }
+
+    pub fn heap_bytes(&self) -> usize {
+        let taps: usize = self.taps.iter().map(Vec::capacity).sum();
+        size_of::<Flooded>() + self.full.heap_bytes() + taps * size_of::<TapId>()
+    }
+
+    /// Appends what it has beside its full state.
+    pub fn put_beside(&self, out: &mut Vec<u8>) {
+        self.taps.iter().for_each(|taps| taps.put(out));
+    }
+
+    pub fn get_beside(full: FullState, input: &mut Reader) -> Option<Flooded> {
+        Some(Flooded { full, taps: [Stored::get(input)?, Stored::get(input)?] })
+    }
+}
