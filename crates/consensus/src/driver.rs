@@ -11,10 +11,10 @@ use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::boot::{Boot, Founding, VoteGate};
+use crate::boot::{Boot, Founding, Marks, VoteGate};
 use crate::machine::StateMachine;
-use crate::rpc::{Dialer, Network};
-use crate::store::{Store, TenureFile};
+use crate::rpc::{Dialer, Network, Tenures};
+use crate::store::{Record, Store};
 use crate::types::{Name, Raft};
 use crate::{Error, Machine, Peer, Readiness, membership};
 
@@ -27,6 +27,8 @@ const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// A leader that has crashed stays out of elections for this long, which covers its lease and a split vote. If it
 /// took office again at each start, a node that crashes over and over would lead for ever.
 const SUCCESSION: Duration = Duration::from_millis(4 * ELECTION_MAX_MS);
+/// The network gives a snapshot three quarters of this to arrive and be synced.
+const SNAPSHOT_MS: u64 = 14_000;
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const POLLS_BEFORE_WARNING: u64 = 10;
 
@@ -36,13 +38,16 @@ pub struct Local<M: Machine> {
     pub store: Store,
     pub dialer: Arc<Dialer>,
     pub gate: VoteGate,
-    pub tenure_file: TenureFile,
+    pub state: watch::Receiver<Arc<M>>,
     pub founding: Founding,
+    pub marks: Arc<dyn Marks>,
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
     pub leader: watch::Sender<Option<String>>,
     pub voters: watch::Sender<Vec<String>>,
     pub readiness: watch::Sender<Readiness>,
+    /// The tenures that the store has confirmed.
+    stored_tenures: watch::Sender<Tenures>,
     failure: watch::Sender<Option<Error>>,
 }
 
@@ -50,20 +55,24 @@ impl<M: Machine> Local<M> {
     pub fn new(
         name: Name,
         store: Store,
+        state: watch::Receiver<Arc<M>>,
         tls: Tls,
         seeds: Vec<Peer>,
         founding: Founding,
-        tenure_file: TenureFile,
+        marks: Arc<dyn Marks>,
     ) -> Self {
         let dialer = Arc::new(Dialer::new(&name, tls, store.clone(), seeds));
-        dialer.seats.learn(&tenure_file.stored());
+        let tenures = store.image().tenures.clone();
+        dialer.seats.learn(&tenures);
         Self {
             dialer,
             name,
             store,
             gate: VoteGate::default(),
-            tenure_file,
+            state,
             founding,
+            marks,
+            stored_tenures: watch::Sender::new(tenures),
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
             voters: watch::Sender::default(),
@@ -78,6 +87,23 @@ impl<M: Machine> Local<M> {
 
     pub fn set_standing(&self, readiness: Readiness) {
         publish(&self.readiness, readiness);
+    }
+
+    /// Waits until the store has every tenure that is known now.
+    pub async fn await_stored_tenures(&self) {
+        let (known, mut stored) = (self.dialer.seats.latest(), self.stored_tenures.subscribe());
+        let has_all = |stored: &Tenures| known.iter().all(|(name, tenure)| stored.get(name) >= Some(tenure));
+        stored.wait_for(has_all).await.expect("the sender is borrowed");
+    }
+
+    /// Writes the tenures whenever they change, also if the request that waits for them has given up.
+    async fn store_tenures(&self) -> Result<Infallible, Error> {
+        loop {
+            let stored = self.stored_tenures.borrow().clone();
+            let latest = self.dialer.seats.other_than(&stored).await;
+            self.store.write_durably(Record::Tenures(latest.clone())).await.map_err(Error::failed)?;
+            self.stored_tenures.send_replace(latest);
+        }
     }
 }
 
@@ -95,9 +121,13 @@ impl<M: Machine> Driver<M> {
     /// Returns why the replica ended, once its directory is free.
     pub async fn run(self, stop: watch::Receiver<()>) -> Error {
         let local = self.local.clone();
+        let mut life = std::pin::pin!(self.live_and_leave(stop));
         let end = tokio::select! {
-            never = local.tenure_file.keep(&local.dialer.seats) => match never {},
-            end = self.live_and_leave(stop) => end,
+            end = &mut life => end,
+            Err(error) = local.store_tenures() => {
+                local.fail(error);
+                life.await
+            }
         };
         local.store.close().await;
         end
@@ -122,7 +152,6 @@ impl<M: Machine> Driver<M> {
             raft.shutdown().await.ok();
         }
         publish(&local.leader, None);
-        local.tenure_file.flush(&local.dialer.seats).await;
         end
     }
 
@@ -139,7 +168,6 @@ impl<M: Machine> Driver<M> {
         let stands_back = boot.can_be_succeeded;
         let config = raft_config(local.gate.try_open(own_log.as_ref()) && !stands_back)?;
 
-        let state = self.machine.subscribe();
         let network = Network::new(local.dialer.clone());
         let raft = Raft::new(local.name.clone(), config, network, local.store.clone(), self.machine).await;
         let raft = raft.map_err(Error::failed)?;
@@ -160,7 +188,7 @@ impl<M: Machine> Driver<M> {
                 local.set_standing(Readiness::Ready);
             }
             tokio::select! {
-                never = membership::reconcile(raft, state) => never,
+                never = membership::reconcile(local, raft) => never,
                 never = crate::backlog::watch(raft, &local.dialer.slow_disks) => never,
             }
         };
@@ -181,6 +209,7 @@ fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
         heartbeat_min_interval: Some(HEARTBEAT_MS),
         election_timeout_min: ELECTION_MIN_MS,
         election_timeout_max: ELECTION_MAX_MS,
+        install_snapshot_timeout: SNAPSHOT_MS,
         enable_pre_vote: Some(true),
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),

@@ -23,13 +23,13 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-pub use crate::boot::Founding;
+pub use crate::boot::{Founding, Mark, Marks};
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
 pub use crate::rpc::RaftMessages;
+use crate::store::Store;
 pub use crate::store::is_damage;
-use crate::store::{Store, TenureFile};
 
 /// The replicated state. It and its commands are stored and sent in the postcard format.
 ///
@@ -73,7 +73,9 @@ pub struct Options<M> {
     /// The first state. It counts only if this node founds the cluster.
     pub genesis: M,
     pub founding: Founding,
-    /// The operator's override: do not wait for voters that are gone or have lost their disks.
+    pub marks: Arc<dyn Marks>,
+    /// The operator's override: do not wait for voters that are gone or have lost their disks, or for the
+    /// only voter to prove its seat.
     /// It may lose committed commands.
     pub force_vote: bool,
 }
@@ -124,7 +126,6 @@ impl Error {
 #[derive(Clone)]
 pub struct Consensus<M: Machine> {
     local: Arc<Local<M>>,
-    state: watch::Receiver<Arc<M>>,
     stop: watch::Sender<()>,
     /// Why the replica ended, once it has.
     end: watch::Receiver<Option<Error>>,
@@ -133,26 +134,26 @@ pub struct Consensus<M: Machine> {
 impl<M: Machine> Consensus<M> {
     /// Loads the log and starts the replica, without waiting for any peer.
     pub async fn start(options: Options<M>) -> Result<Self, Error> {
-        let Options { dir, name, tls, seeds, genesis, founding, force_vote } = options;
+        let Options { dir, name, tls, seeds, genesis, founding, marks, force_vote } = options;
         let load = tokio::task::spawn_blocking(move || {
             let store = Store::open(&dir)?;
             let machine = StateMachine::restore(store.clone(), genesis)?;
-            std::io::Result::Ok((store, machine, TenureFile::open(&dir)))
+            std::io::Result::Ok((store, machine))
         });
-        let (store, machine, tenure_file) = load.await.map_err(Error::failed)?.map_err(Error::failed)?;
-        let local = Arc::new(Local::new(name.as_str().into(), store, tls, seeds, founding, tenure_file));
-        let state = machine.subscribe();
+        let (store, machine) = load.await.map_err(Error::failed)?.map_err(Error::failed)?;
+        let (name, state) = (name.as_str().into(), machine.subscribe());
+        let local = Arc::new(Local::new(name, store, state, tls, seeds, founding, marks));
         let (stop, stopped) = watch::channel(());
         let (ended, end) = watch::channel(None);
         let driver = Driver { local: local.clone(), machine, force_vote };
         tokio::spawn(async move { ended.send_replace(Some(driver.run(stopped).await)) });
-        Ok(Self { local, state, stop, end })
+        Ok(Self { local, stop, end })
     }
 
     /// The committed state. Until the node is [`Readiness::Ready`] it may be old, or on an empty disk the
     /// local genesis. After that it only lags.
     pub fn state(&self) -> watch::Receiver<Arc<M>> {
-        self.state.clone()
+        self.local.state.clone()
     }
 
     /// The leader, while this node hears it, or is it and hears a quorum. This is a hint and no lease.

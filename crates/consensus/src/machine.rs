@@ -29,7 +29,7 @@ impl<M: Machine> StateMachine<M> {
         let mut machine =
             Self { store, state: watch::Sender::new(Arc::new(genesis)), applied: Default::default() };
         if let Some((meta, data)) = &image.snapshot {
-            machine.load(meta, data)?;
+            machine.publish(meta, decode(&data.state).map_err(unreadable)?);
         }
         let unapplied = |entry: &&Entry| Some(&entry.log_id) > image.snapshot_log_id().as_ref();
         for entry in image.entries.values().filter(unapplied) {
@@ -50,10 +50,9 @@ impl<M: Machine> StateMachine<M> {
         with_entries_after(state, &self.applied, &self.store.image())
     }
 
-    fn load(&mut self, meta: &SnapshotMeta, data: &SnapshotData) -> io::Result<()> {
-        self.state.send_replace(Arc::new(decode(&data.state).map_err(unreadable)?));
+    fn publish(&mut self, meta: &SnapshotMeta, state: M) {
+        self.state.send_replace(Arc::new(state));
         self.applied = meta.clone();
-        Ok(())
     }
 
     fn apply_entry(&mut self, entry: Entry) -> io::Result<()> {
@@ -126,8 +125,11 @@ impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
     }
 
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
-        self.load(meta, &data)?;
-        self.store.write_durably(Record::Snapshot(meta.clone(), data)).await
+        // Readers see the state only once the disk has it, and the disk gets none that cannot be read.
+        let state = decode(&data.state).map_err(unreadable)?;
+        self.store.write_durably(Record::Snapshot(meta.clone(), data)).await?;
+        self.publish(meta, state);
+        Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {

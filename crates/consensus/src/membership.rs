@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
@@ -11,18 +10,20 @@ use tokio::sync::watch;
 
 use crate::backlog::{others_could_lead, stand_back};
 use crate::boot::{Boot, is_majority, is_quorum};
+use crate::driver::Local;
 use crate::types::{Address, Membership, Name, Raft, Types};
 use crate::{Consensus, Machine, Peer};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time for a retired node to learn of it, and for a new voter to catch up before the old one leaves.
 const GRACE: Duration = Duration::from_secs(2);
+const MARK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A peer is caught up if it answered this recently and lacks at most this many entries.
 const CAUGHT_UP_SILENCE: Duration = Duration::from_micros(crosstap_timing::ELECTION_MAX_US);
 const CAUGHT_UP_ENTRIES: u64 = 100;
 
 impl<M: Machine> Consensus<M> {
-    /// Those whose votes count now. A voter of [`Machine::peers`] joins them only once it has caught up and is fit.
+    /// Those whose votes count now. A voter of [`Machine::peers`] joins them only once it has caught up, is fit and is marked.
     pub fn voters(&self) -> watch::Receiver<Vec<String>> {
         self.local.voters.subscribe()
     }
@@ -49,7 +50,8 @@ impl<M: Machine> Consensus<M> {
     }
 }
 
-pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>>) -> Infallible {
+pub async fn reconcile<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Infallible {
+    let (state, mut marking) = (&local.state, Marking::default());
     let (mut wanted, mut wanted_since) = (Vec::new(), Instant::now());
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
@@ -70,6 +72,13 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
         ready.retain(|name| {
             group.voter_ids().any(|voter| voter == *name) || state.borrow().is_fit_to_vote(name.as_str())
         });
+        for peer in wanted.iter().filter(|peer| peer.voter) {
+            let name = peer.name.as_str().into();
+            let is_new = ready.contains(&name) && !group.voter_ids().any(|voter| voter == name);
+            if is_new && !marking.mark(local, &name).await {
+                ready.remove(&name);
+            }
+        }
         if !group.voter_ids().any(|name| name == metrics.id) {
             hand_over(raft, None).await;
         } else if let Some(change) = next_change(group, &wanted, &ready, wanted_since.elapsed() > GRACE) {
@@ -78,6 +87,29 @@ pub async fn reconcile<M: Machine>(raft: &Raft<M>, state: watch::Receiver<Arc<M>
                 Err(error) => tracing::debug!(?change, %error, "could not change the Raft group yet"),
             }
         }
+    }
+}
+
+/// The leader's marking of new voters. Without the marks, the disk of a node that once voted alone could pass for current.
+#[derive(Default)]
+struct Marking {
+    /// When each node's mark last failed.
+    failed_at: BTreeMap<Name, Instant>,
+}
+
+impl Marking {
+    async fn mark<M: Machine>(&mut self, local: &Local<M>, name: &Name) -> bool {
+        if self.failed_at.get(name).is_some_and(|at| at.elapsed() < MARK_AGAIN_AFTER) {
+            return false;
+        }
+        let Err(error) = local.marks.add_voter(name.as_str()).await else {
+            self.failed_at.remove(name);
+            return true;
+        };
+        if self.failed_at.insert(name.clone(), Instant::now()).is_none() {
+            tracing::warn!("node {name} gets no vote until it can be marked in the sink: {error}");
+        }
+        false
     }
 }
 

@@ -7,7 +7,7 @@ use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
 use crate::driver::Local;
-use crate::rpc::Request;
+use crate::rpc::{Patience, Request};
 use crate::types::{self, Command};
 use crate::{Error, Machine};
 
@@ -61,7 +61,7 @@ async fn submit<M: Machine>(local: &Local<M>, leader: &str, command: Command) ->
     let address = membership.get_node(&leader).ok_or("the leader's address is not known yet")?;
     local
         .dialer
-        .call(&leader, address, &Request::Propose(command))
+        .call(&leader, address, &Request::Propose(command), Patience::PROPOSAL)
         .await
         .map(drop)
         .map_err(|error| error.to_string())

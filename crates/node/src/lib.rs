@@ -19,6 +19,7 @@ mod pack;
 mod quota;
 mod replica;
 mod reports;
+mod seat_marks;
 mod settings;
 mod setup;
 mod sink;
@@ -117,6 +118,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
             has_leftovers: data_dir::has_pieces(data_dir).with_context(in_data_dir)?,
             prepare: Box::new(move || new_sink.clone().prepare().boxed()),
         },
+        marks: Arc::new(seat_marks::SeatMarks::new(sink.clone())?),
         force_vote: options.force_vote,
     })
     .await?;

@@ -127,27 +127,54 @@ fn an_added_voter_that_refuses_to_start_gets_no_vote_until_it_is_mended() {
 }
 
 #[test]
-fn the_only_voter_moves_to_another_address() {
-    move_only_node(&mut start(1));
+fn the_only_voter_waits_while_the_sink_shows_a_node_that_it_does_not_know() {
+    let mut rig = start(1);
+    rig.cluster.nodes[0].kill().unwrap();
+    let mark = rig.sink().join("nodes/n2.voter");
+    std::fs::write(&mark, "").unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    let began = Instant::now();
+    while !rig.cluster.nodes[0].output().contains("there is no answer from n2") {
+        assert!(began.elapsed() < LIMIT, "it runs the cluster by itself");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+    std::fs::remove_file(mark).unwrap();
+    assert_exports(&mut rig, 0);
 }
 
-fn move_only_node(rig: &mut Rig) {
-    let (port, path) = (crosstap_local::reserve_port().unwrap(), rig.cluster.config_path());
-    let (old, new) = (&rig.cluster.config.nodes[0].address, port.local_addr().unwrap().to_string());
-    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(old, &new)).unwrap();
-    rig.cluster.nodes[0].stop().unwrap();
+#[test]
+fn the_only_voter_moves_to_another_address() {
+    let mut rig = start(1);
+    drop(move_only_node(&mut rig));
     rig.cluster.nodes[0].start().unwrap();
-    let client = crosstap_net::AdminClient::new(&Config::load(&path).unwrap()).unwrap();
+    await_ready(&rig);
+}
+
+/// Gives a client that goes by the present configuration file.
+fn await_ready(rig: &Rig) -> crosstap_net::AdminClient {
+    let client = crosstap_net::AdminClient::new(&Config::load(&rig.cluster.config_path()).unwrap()).unwrap();
     let began = Instant::now();
     while !block_on(client.status_now()).is_ok_and(|status| status.ready) {
         assert!(began.elapsed() < LIMIT, "the node did not start");
         std::thread::sleep(Duration::from_millis(100));
     }
+    client
+}
+
+/// Gives the node's new process.
+fn move_only_node(rig: &mut Rig) -> Job {
+    let (port, path) = (crosstap_local::reserve_port().unwrap(), rig.cluster.config_path());
+    let (old, new) = (&rig.cluster.config.nodes[0].address, port.local_addr().unwrap().to_string());
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(old, &new)).unwrap();
+    rig.cluster.nodes[0].stop().unwrap();
+    let node = Job::start(&mut rig.command("node --name n1 --workers 1 --memory 512MiB --force-vote"));
+    let (client, began) = (await_ready(rig), Instant::now());
     succeed(&mut rig.command("admin add-node n1"));
     let is_moved = |status: Status| status.nodes[0].address == new;
     while !block_on(client.status()).is_ok_and(is_moved) {
         assert!(began.elapsed() < LIMIT, "the cluster kept the old address");
     }
+    node
 }
 
 #[test]
@@ -157,7 +184,7 @@ fn a_running_agent_follows_the_only_node_to_the_address_in_its_file() {
     let mut pipe = tap.process.take_stdin().unwrap();
     pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
     wait(&mut rig, "hear its tap", |status| status.taps[0].state == TapState::Live);
-    move_only_node(&mut rig);
+    let _node = move_only_node(&mut rig);
     pipe.write_all(&pcap_syn(crosstap_agent::wall_us(), 1)).unwrap();
     assert_eq!(sightings(&rig.wait_for_export(1)), 1);
 }

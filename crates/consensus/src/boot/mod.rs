@@ -2,6 +2,7 @@
 
 mod claim;
 mod founding;
+mod lone;
 #[cfg(test)]
 mod model;
 mod rule;
@@ -16,11 +17,12 @@ use futures::stream::FuturesUnordered;
 use openraft::storage::RaftStateMachine;
 
 pub use self::founding::Founding;
+pub use self::lone::{Mark, Marks};
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
 use crate::driver::Local;
 use crate::machine::StateMachine;
-use crate::rpc::{Request, Response};
+use crate::rpc::{Patience, Request, Response};
 use crate::store::Record;
 use crate::types::{Address, LogId, Name, Vote};
 use crate::{Machine, Readiness};
@@ -104,8 +106,8 @@ pub struct Boot<'a, M: Machine> {
     /// The voters that have answered since this process took its seat, and when the last of them first did.
     told: (BTreeSet<Name>, Instant),
     rounds: usize,
-    /// The voters among the seeds that this node's own state has neither as voters nor as retired.
-    later_voters: Vec<Name>,
+    /// The state after all entries of this node's own log, as it was at the start.
+    state: Option<M>,
     /// The peers that spoke another version of the protocol when they were last asked.
     other_release: BTreeSet<Name>,
     /// It was the leader, and the others can elect another. Known once it has settled.
@@ -116,14 +118,13 @@ impl<'a, M: Machine> Boot<'a, M> {
     pub fn new(local: &'a Local<M>, force_vote: bool) -> Self {
         let (began, other_release) = (Instant::now(), BTreeSet::new());
         let told = (BTreeSet::new(), began);
-        let later_voters = Vec::new();
         Self {
             local,
             force_vote,
             began,
             told,
             rounds: 0,
-            later_voters,
+            state: None,
             other_release,
             can_be_succeeded: false,
         }
@@ -133,13 +134,7 @@ impl<'a, M: Machine> Boot<'a, M> {
     pub async fn settle(&mut self, machine: &mut StateMachine<M>) -> io::Result<Floor> {
         let local = self.local;
         // The disk learns only with the next write that an entry is committed.
-        let state = machine.latest()?;
-        let peers = state.peers();
-        let is_known =
-            |name: &str| state.has_retired(name) || peers.iter().any(|peer| peer.voter && peer.name == name);
-        let later = local.dialer.seeds.iter().filter(|seed| seed.voter && !is_known(&seed.name));
-        self.later_voters = later.map(|seed| seed.name.as_str().into()).collect();
-        drop(state);
+        self.state = Some(machine.latest()?);
         let mut warned = None;
         let floor = loop {
             let seats = &local.dialer.seats;
@@ -150,7 +145,7 @@ impl<'a, M: Machine> Boot<'a, M> {
             let poll = self.poll().await;
             self.can_be_succeeded = poll.can_be_succeeded();
             let verdict = match self.judge(&poll) {
-                Ok(floor) => Ok(Some(floor)),
+                Ok(floor) => self.check_seat(&poll).await.map(|()| Some(floor)),
                 Err(Obstacle::NoCluster) if self.may_found(&poll) => Ok(None),
                 // No other node makes up for the log, and the next process may be able to read it.
                 Err(Obstacle::NoCluster | Obstacle::DisksLost(_))
@@ -182,6 +177,17 @@ impl<'a, M: Machine> Boot<'a, M> {
             local.set_standing(standing);
             tokio::time::sleep((self.began.elapsed() / 10).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
         };
+
+        // The only voter's later starts look for its mark.
+        while lone::is_new(&report(local))
+            && self.is_founder()
+            && let Err(error) = local.marks.add_voter(local.name.as_str()).await
+        {
+            local.set_standing(Readiness::Waiting(format!(
+                "the sink does not take this node's mark: {error}"
+            )));
+            tokio::time::sleep(LONGEST_PAUSE).await;
+        }
 
         // The vote is stored without its `committed` mark. With the mark, a vote for this node would make it leader.
         let own = local.store.image().vote.clone();
@@ -281,7 +287,8 @@ impl<'a, M: Machine> Boot<'a, M> {
                 self.local.set_standing(standing);
             }
         }
-        self.judge(&poll).ok()
+        let floor = self.judge(&poll).ok()?;
+        self.check_seat(&poll).await.ok().map(|()| floor)
     }
 
     /// Polls until the group needs this node no longer. Its own log may never tell it that.
@@ -310,13 +317,17 @@ impl<'a, M: Machine> Boot<'a, M> {
     fn judge(&self, poll: &Poll) -> Result<Floor, Obstacle> {
         match poll.forced_floor() {
             Some(floor) if self.force_vote => Ok(floor),
-            _ => {
-                // A lone voter's disk may be from before the others were added.
-                let floor = poll.floor()?;
-                let later = self.later_voters.iter().filter(|_| self.decides_alone(poll));
-                let silent: Vec<_> = later.filter(|name| !poll.reports.contains_key(name)).cloned().collect();
-                if silent.is_empty() { Ok(floor) } else { Err(Obstacle::Silent(silent)) }
+            _ => poll.floor(),
+        }
+    }
+
+    /// Says why the only voter waits, although it has a floor.
+    async fn check_seat(&self, poll: &Poll) -> Result<(), String> {
+        match &self.state {
+            Some(state) if !self.force_vote && self.decides_alone(poll) => {
+                lone::check_seat(state, &self.local.dialer.seeds, poll, self.local.marks.read().await)
             }
+            _ => Ok(()),
         }
     }
 
@@ -342,7 +353,7 @@ impl<'a, M: Machine> Boot<'a, M> {
             for (name, address) in self.whom_to_ask(&poll) {
                 if name != local.name && asked.insert((name.clone(), address.clone())) {
                     answers.push(async move {
-                        (local.dialer.call(&name, &address, &Request::Report).await, name)
+                        (local.dialer.call(&name, &address, &Request::Report, Patience::REPORT).await, name)
                     });
                 }
             }
@@ -410,6 +421,8 @@ impl<'a, M: Machine> Boot<'a, M> {
             .filter(|(at, seed)| everyone || seed.voter || *at == self.rounds % seeds.len());
         let mut peers: Vec<_> =
             chosen.map(|(_, seed)| (seed.name.as_str().into(), seed.address.clone())).collect();
+        // A node that the file lacks can be asked once it has called.
+        peers.extend(if everyone { self.local.dialer.addresses() } else { Vec::new() });
         if let Ok((membership, _)) = poll.membership() {
             let witnesses: BTreeSet<_> = membership.voter_ids().chain(poll.contenders()).collect();
             let members = membership.nodes().filter(|(name, _)| everyone || witnesses.contains(name));

@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crosstap_net::{Client, Pool, Reader, Service, Target, Tls, Writer};
-use crosstap_timing::{NEW_LINK_US, OLD_LINK_US, PROPOSAL_US, SECOND};
+use crosstap_timing::{NEW_LINK_US, OLD_LINK_US, PROPOSAL_US};
 use tokio::time::timeout;
 
 use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Seats, Word};
@@ -27,18 +27,19 @@ pub struct Dialer {
     others: Mutex<BTreeMap<Name, BTreeSet<Address>>>,
 }
 
-impl Request {
-    /// How long to wait on an old link before also trying a new one, and how long to wait in all.
-    fn timeouts(&self) -> (Duration, Duration) {
-        let (old_link_us, in_all_us) = match self {
-            Self::Report => (OLD_LINK_US, NEW_LINK_US),
-            Self::Propose(_) => (2 * OLD_LINK_US, PROPOSAL_US),
-            Self::Snapshot(..) => (2 * OLD_LINK_US, 10 * SECOND),
-            Self::Append(_) | Self::PreVote(_) | Self::Vote(_) | Self::TransferLeader(_) => {
-                (OLD_LINK_US, 2 * NEW_LINK_US)
-            }
-        };
-        (Duration::from_micros(old_link_us), Duration::from_micros(in_all_us))
+/// How long a call waits on an old link before it also tries a new one, and how long it waits in all.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Patience {
+    pub old_link: Duration,
+    pub in_all: Duration,
+}
+
+impl Patience {
+    pub const REPORT: Self = Self::from_micros(OLD_LINK_US, NEW_LINK_US);
+    pub const PROPOSAL: Self = Self::from_micros(2 * OLD_LINK_US, PROPOSAL_US);
+
+    const fn from_micros(old_link_us: u64, in_all_us: u64) -> Self {
+        Self { old_link: Duration::from_micros(old_link_us), in_all: Duration::from_micros(in_all_us) }
     }
 }
 
@@ -57,13 +58,28 @@ impl Dialer {
         self.others().entry(peer).or_default().insert(address);
     }
 
+    /// The addresses that peers have in the configuration, or have given themselves.
+    pub fn addresses(&self) -> Vec<(Name, Address)> {
+        let others = self.others();
+        others
+            .iter()
+            .flat_map(|(name, all)| all.iter().map(|address| (name.clone(), address.clone())))
+            .collect()
+    }
+
     fn others(&self) -> MutexGuard<'_, BTreeMap<Name, BTreeSet<Address>>> {
         self.others.lock().expect("no panic happens under this lock")
     }
 
     /// Sends a request, perhaps twice, and returns the first response. Cancelling it closes the links in use.
-    pub async fn call(&self, peer: &Name, address: &str, request: &Request) -> io::Result<Response> {
-        let (old_link, in_all) = request.timeouts();
+    pub async fn call(
+        &self,
+        peer: &Name,
+        address: &str,
+        request: &Request,
+        patience: Patience,
+    ) -> io::Result<Response> {
+        let Patience { old_link, in_all } = patience;
         let target = self.target(peer, address);
         let call = self.pool.call(&target, old_link, |link| self.exchange(link, peer, request));
         let silent =

@@ -11,7 +11,7 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::dialer::Dialer;
+pub use self::dialer::{Dialer, Patience};
 pub use self::network::Network;
 use self::seat::Word;
 pub use self::seat::{Seats, Tenure, Tenures};

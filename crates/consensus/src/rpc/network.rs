@@ -2,8 +2,9 @@
 
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use crosstap_timing::{NEW_LINK_US, ROUND_TRIP_US};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -12,7 +13,7 @@ use openraft::raft::{
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 
-use super::{Dialer, Request, Response};
+use super::{Dialer, Patience, Request, Response};
 use crate::boot::CAMPAIGN_LIMIT;
 use crate::types::{Address, Name, Snapshot, SnapshotData, Types, Vote};
 
@@ -53,20 +54,38 @@ pub struct Client {
 }
 
 impl Client {
-    async fn call(&self, request: Request) -> Result<Response, Unreachable<Types>> {
+    async fn call(&self, request: Request, option: &RPCOption) -> Result<Response, Unreachable<Types>> {
         self.network
             .dialer
-            .call(&self.peer, &self.address, &request)
+            .call(&self.peer, &self.address, &request, patience(&request, option))
             .await
             .map_err(|error| Unreachable::new(&error))
     }
 
-    async fn ask_vote(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.call(request).await? {
+    async fn ask_vote(
+        &self,
+        request: Request,
+        option: &RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(request, option).await? {
             Response::Vote(response) => Ok(response),
             _ => Err(mismatched().into()),
         }
     }
+}
+
+/// Applies openraft's time limit for a request.
+///
+/// A snapshot's limit is a setting of its own, and ends the call. The others follow from the heartbeat and the election
+/// timeout, and are too short for a distant peer or a new link. So once such a limit and a round trip have passed, a new
+/// link is tried too. openraft still counts an answer that comes late.
+fn patience(request: &Request, option: &RPCOption) -> Patience {
+    let limit = option.soft_ttl();
+    if matches!(request, Request::Snapshot(..)) {
+        return Patience { in_all: limit, ..Patience::PROPOSAL };
+    }
+    let old_link = limit + Duration::from_micros(ROUND_TRIP_US);
+    Patience { old_link, in_all: old_link + Duration::from_micros(2 * NEW_LINK_US) }
 }
 
 fn mismatched() -> Unreachable<Types> {
@@ -79,9 +98,9 @@ impl RaftNetworkV2<Types> for Client {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.call(Request::Append(request)).await? {
+        match self.call(Request::Append(request), &option).await? {
             Response::Append { result, has_slow_disk } => {
                 if has_slow_disk {
                     self.network.dialer.slow_disks.note(&self.peer);
@@ -95,19 +114,19 @@ impl RaftNetworkV2<Types> for Client {
     async fn pre_vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(Request::PreVote(request)).await
+        self.ask_vote(Request::PreVote(request), &option).await
     }
 
     async fn vote(
         &mut self,
         request: VoteRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let vote = request.vote.clone();
         if self.network.campaign_is_open(&vote) {
-            let response = self.ask_vote(Request::Vote(request)).await?;
+            let response = self.ask_vote(Request::Vote(request), &option).await?;
             if self.network.campaign_is_open(&vote) {
                 return Ok(response);
             }
@@ -120,11 +139,11 @@ impl RaftNetworkV2<Types> for Client {
         vote: Vote,
         snapshot: Snapshot,
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            response = self.call(Request::Snapshot(vote, snapshot.meta, snapshot.snapshot)) => match response? {
+            response = self.call(Request::Snapshot(vote, snapshot.meta, snapshot.snapshot), &option) => match response? {
                 Response::Snapshot(response) => Ok(response),
                 _ => Err(mismatched().into()),
             }
@@ -134,11 +153,30 @@ impl RaftNetworkV2<Types> for Client {
     async fn transfer_leader(
         &mut self,
         request: TransferLeaderRequest<Types>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self.call(Request::TransferLeader(request)).await? {
+        match self.call(Request::TransferLeader(request), &option).await? {
             Response::TransferLeader(response) => Ok(response),
             _ => Err(mismatched().into()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn openrafts_limit_ends_a_snapshot_and_gets_other_requests_a_new_link() {
+        let (vote, state) = (Vote::new(1, "n1".into()), Default::default());
+        let snapshot =
+            Request::Snapshot(vote.clone(), Default::default(), SnapshotData { cluster: 1, state });
+        let ballot = Request::Vote(VoteRequest::new(vote, None));
+        for option in [100, 60_000].map(Duration::from_millis).map(RPCOption::new) {
+            assert_eq!(patience(&snapshot, &option).in_all, option.soft_ttl());
+            let Patience { old_link, in_all } = patience(&ballot, &option);
+            assert_eq!(old_link - option.soft_ttl(), Duration::from_micros(ROUND_TRIP_US));
+            assert!(in_all - old_link > Duration::from_micros(NEW_LINK_US));
         }
     }
 }

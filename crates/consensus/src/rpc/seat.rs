@@ -136,19 +136,4 @@ mod tests {
         old.hear(&absent.tell(&old.me, false));
         assert!(old.is_ousted() && !new.is_ousted());
     }
-
-    /// An open bug: see journal/bugs/replaced-voter-still-votes.md.
-    #[test]
-    #[should_panic(expected = "the hung process outranks its successor")]
-    fn a_successor_keeps_its_seat_though_the_clock_has_gone_back_and_all_tenures_are_lost() {
-        let [hung, successor, witness] = ["n0", "n0", "n1"].map(|name| Seats::new(name.into()));
-        let tell = |from: &Seats, to: &Seats| to.hear(&from.tell(&to.me, true));
-        hung.take(1000);
-        tell(&witness, &successor);
-        successor.take(5);
-        tell(&successor, &witness);
-        tell(&hung, &witness);
-        tell(&witness, &successor);
-        assert!(!successor.is_ousted(), "the hung process outranks its successor");
-    }
 }

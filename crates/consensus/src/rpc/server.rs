@@ -38,6 +38,14 @@ async fn answer_if_seated<M: Machine>(
         };
         return (Word::default(), answer);
     }
+    if is_shut_out(local, &caller, &request) {
+        // It may still ask for a report, which is how it finds that out.
+        let answer = match request {
+            Request::Report => answer(local, request).await,
+            _ => Err("knows that this node is retired".into()),
+        };
+        return (seats.tell(&caller, false), answer);
+    }
     seats.hear(&word);
     let refusal = || {
         if seats.is_ousted() || matches!(*local.readiness.borrow(), Readiness::Aside(_)) {
@@ -61,12 +69,20 @@ async fn answer_if_seated<M: Machine>(
     (seats.tell(&caller, of_all), answer)
 }
 
+/// A retired node's commands are refused at once. The change of the group may need its vote, so that counts until it has left.
+fn is_shut_out<M: Machine>(local: &Local<M>, caller: &Name, request: &Request) -> bool {
+    let has_left =
+        || local.store.image().membership().is_some_and(|(group, _)| group.get_node(caller).is_none());
+    let has_retired = local.state.borrow().has_retired(caller.as_str());
+    has_retired && (matches!(request, Request::Propose(_)) || has_left())
+}
+
 async fn answer<M: Machine>(local: &Local<M>, request: Request) -> Answer {
     let raft = local.raft.get().ok_or("is still starting");
     Ok(match request {
         Request::Report => {
             // The caller's floor takes it that this node will never count the process before, even after a restart.
-            local.tenure_file.flush(&local.dialer.seats).await;
+            local.await_stored_tenures().await;
             Response::Report(Box::new(boot::report(local)))
         }
         Request::Append(request) => {

@@ -17,6 +17,8 @@ use crate::types::Types;
 const LOG_FILE: &str = "raft.log";
 const NEW_FILE: &str = "raft.log.new";
 const DAMAGED_FILE: &str = "raft.log.damaged";
+/// An earlier release's. It is read with the log, and removed once the log has its content.
+const TENURES_FILE: &str = "tenures";
 
 /// A write that takes this long has failed. Later records wait for it in memory.
 pub const LONGEST_WRITE: Duration = Duration::from_secs(60);
@@ -54,7 +56,7 @@ impl Disk {
         })?;
         let path = dir.join(LOG_FILE);
         let (mut bytes, mut read_error) = (Vec::new(), None);
-        let loaded = match File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes)) {
+        let mut loaded = match File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes)) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 Loaded { image: Image::default(), damaged: false }
             }
@@ -67,6 +69,10 @@ impl Disk {
         };
         if loaded.damaged {
             tracing::warn!(path = %path.display(), read_error, "the Raft log is damaged; keeping what precedes the fault");
+        }
+        // That release took a file with any fault for an empty one too.
+        if let Some(tenures) = format::load_tenures(&fs::read(dir.join(TENURES_FILE)).unwrap_or_default()) {
+            loaded.image.apply(tenures);
         }
         let (dir, image, damaged) = (dir.to_owned(), loaded.image.clone(), loaded.damaged);
         Ok((
@@ -92,7 +98,7 @@ impl Disk {
                 }
             }
             let due = !waiting.is_empty() || closing.is_some();
-            if due && self.failure.is_none() && !self.unwritten.is_empty() {
+            if due && self.failure.is_none() && self.has_to_write() {
                 overdue_at.send_replace(Some(Instant::now() + LONGEST_WRITE));
                 self.failure =
                     self.write().map_err(naming(&self.dir.join(LOG_FILE))).err().map(|e| e.to_string());
@@ -107,6 +113,13 @@ impl Disk {
                 return drop(self);
             }
         }
+    }
+
+    /// Tenures alone do not replace an empty or damaged log, since the next process has to find it so. The boot rule
+    /// counts such a node as one that has forgotten. They go out with the first other record.
+    fn has_to_write(&self) -> bool {
+        let shows_a_loss = self.damaged || self.image.vote.is_none();
+        self.unwritten.iter().any(|record| !(shows_a_loss && matches!(record, Record::Tenures(_))))
     }
 
     fn write(&mut self) -> io::Result<()> {
@@ -133,6 +146,7 @@ impl Disk {
         fs::rename(self.dir.join(NEW_FILE), self.dir.join(LOG_FILE))?;
         self.handle.sync_all()?;
         if self.log.replace(log).is_none() {
+            _ = fs::remove_file(self.dir.join(TENURES_FILE));
             // The directory itself may be new, and so may those above it.
             for ancestor in fs::canonicalize(&self.dir)?.ancestors().skip(1).take(2) {
                 File::open(ancestor)?.sync_all()?;

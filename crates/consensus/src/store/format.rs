@@ -8,6 +8,7 @@
 //! Version 1 did not say which release's rules a command or a snapshot follows. It is upgraded in memory as it is
 //! read, and the first write then replaces the file as a whole, so a crash leaves one version or the other.
 //! Version 3 is laid out like 2. Its name keeps a release that knows only 2 away from newer commands and pieces.
+//! Version 4 adds the tenures, which earlier releases kept in a file of their own, or not at all.
 
 use std::io;
 
@@ -17,7 +18,8 @@ use openraft::EntryPayload;
 use super::image::{Image, Record};
 use crate::types::{decode, encode};
 
-const FORMAT: &[u8] = b"crosstap raft log, version 3";
+const FORMAT: &[u8] = b"crosstap raft log, version 4";
+const FORMAT_3: &[u8] = b"crosstap raft log, version 3";
 const FORMAT_2: &[u8] = b"crosstap raft log, version 2";
 const FORMAT_1: &[u8] = b"crosstap raft log, version 1";
 const HEADER_BYTES: usize = 12;
@@ -45,7 +47,7 @@ pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
             decode::<Vec<Record>>(body)?.into_iter().for_each(|record| image.apply(record));
         } else if body == FORMAT_1 {
             is_version_1 = true;
-        } else if body != FORMAT && body != FORMAT_2 {
+        } else if ![FORMAT, FORMAT_3, FORMAT_2].contains(&body) {
             let [found, known] = [body, FORMAT].map(String::from_utf8_lossy);
             let message =
                 format!("this is {found:?}, and this release reads only up to {known:?}; use a later one");
@@ -59,6 +61,11 @@ pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
     }
     let damaged = frames < 2 || (1..bytes.len()).any(|at| split_frame(&bytes[at..]).is_some());
     Ok(Loaded { image, damaged })
+}
+
+/// Reads the file in which a release with log version 3 kept the tenures: one frame.
+pub fn load_tenures(bytes: &[u8]) -> Option<Record> {
+    decode(split_frame(bytes)?.0).ok().map(Record::Tenures)
 }
 
 /// Makes each command and the snapshot the first variant of an enum, as [`Machine`](crate::Machine) describes.
@@ -83,7 +90,7 @@ pub fn frame(body: &[u8]) -> io::Result<Vec<u8>> {
 }
 
 /// The body of the sound frame that `bytes` starts with, and what follows it.
-pub fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
     let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
     let [length, body_crc, header_crc] = [0, 1, 2].map(|word| u32::from_le_bytes(header.as_chunks().0[word]));
     let (body, rest) = rest.split_at_checked(length as usize)?;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
+use crate::rpc::Tenures;
 use crate::types::{ClusterId, Entry, LogId, Membership, SnapshotData, SnapshotMeta, Vote};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -15,6 +16,8 @@ pub enum Record {
     TruncateAfter(Option<LogId>),
     Purge(LogId),
     Snapshot(SnapshotMeta, SnapshotData),
+    /// Each replaces a lower tenure of its name.
+    Tenures(Tenures),
 }
 
 #[derive(Clone, Default)]
@@ -24,6 +27,8 @@ pub struct Image {
     pub purged: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
     pub snapshot: Option<(SnapshotMeta, SnapshotData)>,
+    /// Without these, voters that restart together would count a replaced process again while its successor is silent.
+    pub tenures: Tenures,
 }
 
 impl Image {
@@ -46,6 +51,12 @@ impl Image {
                 self.snapshot = Some((meta, data))
             }
             Record::Snapshot(..) => {}
+            Record::Tenures(tenures) => {
+                for (name, tenure) in tenures {
+                    let known = self.tenures.entry(name).or_insert(tenure);
+                    *known = tenure.max(*known);
+                }
+            }
         }
     }
 
@@ -53,6 +64,7 @@ impl Image {
     pub fn records(&self) -> Vec<Record> {
         let mut records = vec![Record::Append(self.entries.values().cloned().collect())];
         records.push(Record::Committed(self.committed.clone()));
+        records.push(Record::Tenures(self.tenures.clone()));
         records.extend(self.vote.clone().map(Record::Vote));
         records.extend(self.purged.clone().map(Record::Purge));
         records.extend(self.snapshot.clone().map(|(meta, data)| Record::Snapshot(meta, data)));

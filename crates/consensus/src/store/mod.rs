@@ -1,4 +1,4 @@
-//! The vote, the log and the snapshot: read from memory, and written in order to one file.
+//! The vote, the log, the snapshot and the tenures: read from memory, and written in order to one file.
 //!
 //! With one file, whatever goes wrong with the disk leaves a state that the node really had at some time.
 //! That is the one fault which the boot rule has to handle.
@@ -6,7 +6,6 @@
 mod disk;
 mod format;
 mod image;
-mod tenures;
 #[cfg(test)]
 mod tests;
 
@@ -24,7 +23,6 @@ use tokio::sync::{oneshot, watch};
 
 use self::disk::{Disk, Job, LONGEST_WRITE};
 pub use self::image::{Image, Record};
-pub use self::tenures::TenureFile;
 use crate::types::{Entry, LogId, Types, Vote};
 
 pub use disk::is_damage;
@@ -160,11 +158,6 @@ impl RaftLogStorage<Types> for Store {
     }
 
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
-        // News that the promised candidate has won is no new promise, and it reaches the disk with that
-        // leader's first entry. Waiting for it would delay the first heartbeat into the next election.
-        if self.image().vote.as_ref().is_some_and(|promised| promised.leader_id == vote.leader_id) {
-            return self.write(Record::Vote(vote.clone()), None);
-        }
         let began = Instant::now();
         self.election_until.send_replace(began + LONGEST_VOTE_SYNC);
         self.write_durably(Record::Vote(vote.clone())).await?;

@@ -5,7 +5,8 @@ use tempfile::TempDir;
 
 use super::*;
 use crate::machine::StateMachine;
-use crate::types::{Command, Name, SnapshotData};
+use crate::rpc::{Seats, Tenures};
+use crate::types::{Command, Name, SnapshotData, encode};
 use crate::{Machine, Peer};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,9 +105,9 @@ async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
     let path = dir.path().join("raft.log");
     std::fs::write(&path, &old).unwrap();
     // What a crash before the rename leaves.
-    std::fs::write(dir.path().join("raft.log.new"), &first_frame(3)[..30]).unwrap();
+    std::fs::write(dir.path().join("raft.log.new"), &first_frame(4)[..30]).unwrap();
 
-    for (writes, version) in [(false, 1), (true, 3), (true, 3)] {
+    for (writes, version) in [(false, 1), (true, 4), (true, 4)] {
         let store = Store::open(dir.path()).unwrap();
         let image = store.image().clone();
         assert!(!store.damaged && image.committed == Some(log_id(0)));
@@ -130,7 +131,7 @@ async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
     store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
     store.close().await;
 
-    assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(3)));
+    assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(4)));
     let image = Store::open(dir.path()).unwrap().image().clone();
     let is_same =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0[..] == [7; 20]);
@@ -140,9 +141,9 @@ async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
 #[test]
 fn an_unknown_version_is_refused() {
     let dir = TempDir::new().unwrap();
-    std::fs::write(dir.path().join("raft.log"), first_frame(4)).unwrap();
+    std::fs::write(dir.path().join("raft.log"), first_frame(5)).unwrap();
     let message = Store::open(dir.path()).err().unwrap().to_string();
-    assert!(message.contains("raft.log") && message.contains("version 4"), "{message}");
+    assert!(message.contains("raft.log") && message.contains("version 5"), "{message}");
 }
 
 #[tokio::test]
@@ -187,4 +188,68 @@ async fn a_log_that_the_disk_cannot_read_is_damaged_and_is_replaced() {
     store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
     store.close().await;
     assert!(!Store::open(dir.path()).unwrap().damaged);
+}
+
+/// What a crash would leave of the log.
+fn on_disk(dir: &TempDir) -> format::Loaded {
+    format::load(&std::fs::read(dir.path().join("raft.log")).unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn every_vote_is_on_the_disk_when_it_has_been_saved() {
+    let dir = TempDir::new().unwrap();
+    let mut store = Store::open(dir.path()).unwrap();
+    for vote in [Vote::new(3, "n2".into()), Vote::new_committed(3, "n2".into())] {
+        store.save_vote(&vote).await.unwrap();
+        assert_eq!(on_disk(&dir).image.vote, Some(vote));
+    }
+}
+
+#[tokio::test]
+async fn a_snapshot_that_the_disk_does_not_take_is_not_shown() {
+    use openraft::storage::RaftStateMachine;
+    let store = Store::open(TempDir::new().unwrap().path()).unwrap();
+    let mut machine = StateMachine::restore(store, Nothing).unwrap();
+    let (state, data) = (machine.subscribe(), SnapshotData { cluster: 9, state: Default::default() });
+    machine.install_snapshot(&Default::default(), data).await.expect_err("the directory is gone");
+    assert!(!state.has_changed().unwrap());
+}
+
+fn tenures(name: &str, number: u64) -> Tenures {
+    let seats = Seats::new(name.into());
+    seats.take(number);
+    seats.latest()
+}
+
+#[tokio::test]
+async fn a_version_3_log_takes_over_the_file_of_tenures_if_there_is_a_sound_one() {
+    let old = tenures("n1", 7);
+    let file = format::frame(&encode(&old).unwrap()).unwrap();
+    for (file, expected) in
+        [(Some(&file[..]), old), (Some(&file[1..]), Tenures::new()), (None, Tenures::new())]
+    {
+        let (dir, vote) = (TempDir::new().unwrap(), Record::Vote(Vote::new(2, "n1".into())));
+        let log = [first_frame(3), format::batch(&[vote, append(0..3)]).unwrap()].concat();
+        std::fs::write(dir.path().join("raft.log"), log).unwrap();
+        file.inspect(|bytes| std::fs::write(dir.path().join("tenures"), bytes).unwrap());
+        let store = Store::open(dir.path()).unwrap();
+        assert!(!store.damaged && store.image().tenures == expected);
+        store.write_durably(Record::Tenures(Tenures::new())).await.unwrap();
+        let image = on_disk(&dir).image;
+        assert_eq!((image.tenures, image.entries.len()), (expected, 3));
+        assert!(!dir.path().join("tenures").exists());
+    }
+}
+
+#[tokio::test]
+async fn tenures_leave_a_damaged_log_as_it_is_until_another_record_replaces_it() {
+    let (dir, [earlier, later]) = (TempDir::new().unwrap(), [5, 7].map(|number| tenures("n1", number)));
+    std::fs::write(dir.path().join("raft.log"), "damage").unwrap();
+    let store = Store::open(dir.path()).unwrap();
+    for tenures in [later.clone(), earlier] {
+        store.write_durably(Record::Tenures(tenures)).await.unwrap();
+    }
+    assert!(on_disk(&dir).damaged);
+    store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+    assert_eq!(on_disk(&dir).image.tenures, later);
 }

@@ -1,7 +1,7 @@
 //! A cluster in one process, over real TLS on loopback. Each node has a runtime of its own, so that it can be
 //! killed or paused like a process.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
@@ -9,8 +9,10 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_config::{Config, Identity, NodeEntry};
-use crosstap_consensus::{Consensus, Error, Machine, Options, Peer, Readiness};
+use crosstap_consensus::{Consensus, Error, Machine, Mark, Marks, Options, Peer, Readiness};
 use crosstap_net::Tls;
+use futures::FutureExt;
+use futures::future::{BoxFuture, ready};
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -57,6 +59,28 @@ impl Machine for Ledger {
     }
 }
 
+/// The marks in a sink. It has `None` while it is away.
+pub struct Sink(pub Mutex<Option<BTreeMap<String, Mark>>>);
+
+impl Sink {
+    fn add(&self, name: &str, mark: Mark) -> Result<(), String> {
+        let mut marks = self.0.lock().unwrap();
+        let highest = marks.as_mut().ok_or("the sink is away")?.entry(name.into()).or_insert(mark);
+        *highest = mark.max(*highest);
+        Ok(())
+    }
+}
+
+impl Marks for Sink {
+    fn read(&self) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+        ready(self.0.lock().unwrap().clone().ok_or("the sink is away".into())).boxed()
+    }
+
+    fn add_voter(&self, name: &str) -> BoxFuture<'_, Result<(), String>> {
+        ready(self.add(name, Mark::Voter)).boxed()
+    }
+}
+
 /// The (caller, callee) pairs between which no request passes.
 type Cuts = BTreeSet<(String, String)>;
 type Running = Arc<Mutex<Option<(Handle, Consensus<Ledger>)>>>;
@@ -77,6 +101,7 @@ pub struct Cluster {
     pub threads_per_node: usize,
     /// The numbers whose proposals were confirmed.
     pub confirmed: BTreeSet<u64>,
+    pub sink: Arc<Sink>,
     next_number: u64,
     nodes: Vec<Node>,
     cuts: watch::Sender<Cuts>,
@@ -144,6 +169,7 @@ impl Cluster {
             ballast: Vec::new(),
             threads_per_node: 1,
             confirmed: BTreeSet::new(),
+            sink: Arc::new(Sink(Mutex::new(Some(BTreeMap::new())))),
             next_number: 0,
             nodes: (0..count).map(node).collect(),
             cuts: watch::Sender::default(),
@@ -215,6 +241,7 @@ impl Cluster {
             tls: self.nodes[node].tls.clone(),
             seeds: self.seeds.clone(),
             founding: Default::default(),
+            marks: self.sink.clone(),
             genesis: Ledger {
                 numbers: BTreeSet::new(),
                 peers: self.seeds.clone(),
@@ -354,6 +381,8 @@ impl Cluster {
         let nodes: Vec<_> = nodes.into_iter().collect();
         for &node in &nodes {
             wait_until(&format!("node {node} is ready"), || self.readiness(node) == Readiness::Ready);
+            // A node that has joined does this, if the sink is there.
+            _ = self.sink.add(&self.peers[node].name, Mark::Member);
         }
         wait_until("the nodes agree and have lost nothing", || {
             let first = self.state(nodes[0]);

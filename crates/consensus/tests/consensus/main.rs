@@ -5,6 +5,7 @@ mod failover;
 mod founding;
 mod handover;
 mod harness;
+mod lone;
 mod membership;
 mod narrow;
 mod random;

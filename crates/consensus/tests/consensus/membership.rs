@@ -201,61 +201,14 @@ fn voters_that_stop_once_they_are_released_leave_a_working_group() {
     cluster.add(followers[1]);
 }
 
-/// A cluster that has grown to three voters and is off. Node 0 has its log from the time when it was alone.
-fn with_the_old_disk_of_a_lone_voter() -> Cluster {
-    let mut cluster = Cluster::new(3, 0);
-    cluster.seeds.truncate(1);
-    cluster.start([0]);
-    cluster.add(0);
-    cluster.kill([0]);
-    let copy = std::fs::read(cluster.log_file(0)).unwrap();
-    cluster.start([0]);
-    cluster.seeds = cluster.peers.clone();
-    cluster.commit(0, Command::SetPeers(cluster.peers.clone()));
-    cluster.start(1..3);
-    wait_until("all vote", || (0..3).all(|node| cluster.node(node).voters().borrow().len() == 3));
-    cluster.add(0);
-    cluster.converge(0..3);
-
-    cluster.kill(0..3);
-    std::fs::write(cluster.log_file(0), copy).unwrap();
-    cluster
-}
-
-fn assert_waits_for_the_others(mut cluster: Cluster) {
-    cluster.start([0]);
-    let waits = || cluster.readiness(0).obstacle().is_some_and(|why| why.contains("no answer from n1, n2"));
-    wait_until("it has decided", || waits() || cluster.readiness(0) == Readiness::Ready);
-    assert!(waits(), "it runs the old cluster by itself");
-    cluster.start(1..3);
-    cluster.converge(0..3);
-}
-
 #[test]
-fn a_disk_from_its_time_as_the_only_voter_does_not_let_a_node_go_on_without_the_voters_in_its_file() {
-    assert_waits_for_the_others(with_the_old_disk_of_a_lone_voter());
-}
-
-/// An open bug: see journal/bugs/old-disk-of-a-lone-voter.md.
-#[test]
-#[should_panic(expected = "it runs the old cluster by itself")]
-fn a_lone_voters_old_disk_does_not_go_on_though_its_file_is_as_old() {
-    let mut cluster = with_the_old_disk_of_a_lone_voter();
-    cluster.seeds.truncate(1);
-    assert_waits_for_the_others(cluster);
-}
-
-#[test]
-fn the_only_voter_does_not_wait_for_one_that_it_added_just_before_a_crash() {
-    let mut cluster = Cluster::new(2, 0);
-    cluster.seeds.truncate(1);
-    cluster.start([0]);
-    cluster.add(0);
-    cluster.seeds = cluster.peers.clone();
-    cluster.commit(0, Command::SetPeers(cluster.peers.clone()));
-    cluster.kill([0]);
-    cluster.start([0]);
-    let waits = || cluster.readiness(0).obstacle().is_some_and(|why| why.contains("no answer from n1"));
-    wait_until("it has decided", || waits() || cluster.readiness(0) == Readiness::Ready);
-    assert!(!waits(), "it takes n1 for a voter that was never added");
+fn a_retired_node_that_has_not_heard_of_it_commits_nothing() {
+    let mut cluster = Cluster::running(3, 1);
+    let (leader, _) = cluster.roles(3);
+    // Node 3 knows the leader, and gets no more entries.
+    cluster.cut((0..3).map(|node| (node, 3)));
+    set_peers(&cluster, leader, &[0, 1, 2], &[]);
+    let outcome = cluster.join(cluster.propose(3, Command::Add(u64::MAX, Default::default())));
+    cluster.add(leader);
+    assert!(outcome.is_err() && !cluster.state(leader).numbers.contains(&u64::MAX));
 }

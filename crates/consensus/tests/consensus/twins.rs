@@ -4,6 +4,7 @@ use std::fs;
 
 use crosstap_consensus::{Peer, Readiness};
 
+use crate::assert_held_back;
 use crate::harness::{Cluster, Command, wait_until};
 
 /// A second machine for `node`, and the file that has its address.
@@ -126,8 +127,8 @@ fn a_voter_that_moves_back_stands_aside_only_while_the_others_can_do_without_it(
     cluster.converge(0..3);
 }
 
-/// Node 2 hangs and is replaced. Then the successor falls silent, the others restart, and node 2 wakes.
-fn wake_after_the_others_restart(meanwhile: impl Fn(&Cluster, usize)) {
+/// Node 2 hangs and is replaced. Then the successor and the others are killed. Gives the successor, and what ends the hang.
+fn with_a_hung_predecessor() -> (Cluster, usize, impl Sized) {
     let mut cluster = Cluster::running(3, 0);
     let (twin, seeds) = with_twin(&mut cluster, 2);
     // So that no news waits for it on an old link.
@@ -136,15 +137,22 @@ fn wake_after_the_others_restart(meanwhile: impl Fn(&Cluster, usize)) {
     let hang = cluster.pause(2);
     cluster.heal();
     cluster.commit(0, Command::SetPeers(seeds.clone()));
-    let files = |cluster: &Cluster| [0, 1].map(|node| fs::read(cluster.dir(node).join("tenures")).ok());
-    let before = files(&cluster);
+    cluster.add(0);
     start_with_file(&mut cluster, twin, &seeds);
     cluster.converge([0, 1, twin]);
-    wait_until("even slow disks have the news", || {
-        files(&cluster).iter().zip(&before).all(|(now, then)| now != then)
-    });
     cluster.kill([twin, 0, 1]);
-    (0..2).for_each(|node| meanwhile(&cluster, node));
+    (cluster, twin, hang)
+}
+
+#[test]
+fn a_replaced_process_stays_out_though_all_others_restart_while_its_successor_is_silent() {
+    let (mut cluster, twin, hang) = with_a_hung_predecessor();
+    // The log is all that a node needs.
+    for file in (0..2).flat_map(|node| fs::read_dir(cluster.dir(node)).unwrap()).flatten() {
+        if file.file_name() != "raft.log" {
+            fs::remove_file(file.path()).unwrap();
+        }
+    }
     cluster.start(0..2);
     drop(hang);
     let old = cluster.node(2);
@@ -158,15 +166,28 @@ fn wake_after_the_others_restart(meanwhile: impl Fn(&Cluster, usize)) {
 }
 
 #[test]
-fn a_replaced_process_stays_out_though_all_others_restart_while_its_successor_is_silent() {
-    wake_after_the_others_restart(|_, _| {});
+fn a_replaced_process_stays_out_though_all_others_lose_their_tenures() {
+    let (mut cluster, _, hang) = with_a_hung_predecessor();
+    (0..2).for_each(|node| fs::write(cluster.log_file(node), "damage").unwrap());
+    drop(hang);
+    // Hearing of tenures must not make a damaged log pass for sound at the next start.
+    for _ in 0..2 {
+        cluster.start(0..2);
+        assert_held_back(&cluster, &[0, 1], "empty or damaged disks");
+        cluster.kill(0..2);
+    }
 }
 
-/// An open bug: see journal/bugs/replaced-voter-still-votes.md.
+/// With no tenure left to outrank, only the clock would order the two processes. So the later one takes no seat.
 #[test]
-#[should_panic(expected = "the old process is counted")]
-fn a_replaced_process_stays_out_though_all_others_lose_their_tenures() {
-    wake_after_the_others_restart(|cluster, node| _ = fs::remove_file(cluster.dir(node).join("tenures")));
+fn a_successor_keeps_its_seat_or_waits_though_all_tenures_are_lost() {
+    let (mut cluster, twin, hang) = with_a_hung_predecessor();
+    [0, 1, twin].iter().for_each(|&node| fs::write(cluster.log_file(node), "damage").unwrap());
+    cluster.start([0, 1, twin]);
+    assert_held_back(&cluster, &[0, 1, twin], "no cluster was found");
+    drop(hang);
+    // Which reason they give depends on who answers for node 2.
+    assert_held_back(&cluster, &[0, 1, twin], "");
 }
 
 #[test]
@@ -184,9 +205,7 @@ fn an_old_host_does_not_answer_for_its_silent_successor_to_a_voter_that_has_lost
     assert!(is_whole || is_held_back(), "the old host's disk is taken for the voter's");
 }
 
-/// An open bug, in the same entry.
 #[test]
-#[should_panic(expected = "both copies commit")]
 fn only_one_of_two_copies_of_the_only_voter_commits() {
     let mut cluster = Cluster::running(1, 0);
     let (twin, seeds) = with_twin(&mut cluster, 0);
@@ -194,7 +213,15 @@ fn only_one_of_two_copies_of_the_only_voter_commits() {
     fs::create_dir(cluster.dir(twin)).unwrap();
     fs::copy(cluster.log_file(0), cluster.log_file(twin)).unwrap();
     start_with_file(&mut cluster, twin, &seeds);
-    cluster.add(twin);
+    assert_held_back(&cluster, &[twin], "its log has it at");
     cluster.add(0);
-    assert!(cluster.state(0).numbers.is_superset(&cluster.confirmed), "both copies commit");
+
+    // The operator moves it.
+    cluster.kill([0, twin]);
+    fs::copy(cluster.log_file(0), cluster.log_file(twin)).unwrap();
+    cluster.start_with(twin, true);
+    cluster.commit(twin, Command::SetPeers(seeds));
+    cluster.kill([twin]);
+    cluster.start([twin]);
+    cluster.converge([twin]);
 }

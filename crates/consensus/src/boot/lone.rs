@@ -1,0 +1,86 @@
+//! What the only voter has to prove before it takes part.
+//!
+//! No other voter can tell it that its disk is a copy, or is from before the cluster got more voters. So it starts only at
+//! the address in its log, and only if the sink shows no voter that its log does not account for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::BoxFuture;
+
+use super::list;
+use super::rule::{Poll, Report};
+use crate::types::Name;
+use crate::{Machine, Peer};
+
+/// The marks that nodes leave in the sink, which is not rolled back with any node's disk. Errors are for the operator.
+pub trait Marks: Send + Sync {
+    /// Each node's highest mark.
+    fn read(&self) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>>;
+
+    /// Leaves [`Mark::Voter`] for this node, durably.
+    fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Mark {
+    /// The node has run.
+    Member,
+    /// It has been given a vote.
+    Voter,
+}
+
+/// Whether this is the report of an only voter whose log holds nothing but the founding. It may lack its mark.
+pub fn is_new(own: &Report) -> bool {
+    own.last_log.as_ref().is_some_and(|last| last.index == 0)
+        && own.membership.as_ref().is_some_and(|(group, _)| group.voter_ids().count() == 1)
+}
+
+/// Why the only voter must wait, in words for the operator. `state` is that of its own log.
+pub fn check_seat<M: Machine>(
+    state: &M,
+    seeds: &[Peer],
+    poll: &Poll,
+    marks: Result<BTreeMap<String, Mark>, String>,
+) -> Result<(), String> {
+    let (me, peers) = (poll.me.as_str(), state.peers());
+    if let (Some(own), Some(logged)) = (named(seeds, me), named(&peers, me))
+        && own.address != logged.address
+    {
+        return Err(format!(
+            "this node is the only voter, and its log has it at {}, not {}; if no copy of it runs there, start it \
+             once with --force-vote, and run `admin add-node {me}`",
+            logged.address, own.address
+        ));
+    }
+
+    let unproven = "this node is the only voter, and only the sink can show that its disk is current";
+    let marks =
+        marks.map_err(|error| format!("{unproven}: {error}; bring the sink back, or see --force-vote"))?;
+    if !marks.contains_key(me) && !is_new(&poll.reports[&poll.me]) {
+        return Err(format!(
+            "{unproven}, but it has no mark of this node, so the sink is unmounted or was emptied; bring it \
+             back, or if it was emptied, create the empty file nodes/{me}.mark in it, or see --force-vote"
+        ));
+    }
+
+    let is_later_voter =
+        |seed: &&Peer| seed.voter && !named(&peers, &seed.name).is_some_and(|peer| peer.voter);
+    let in_file = seeds.iter().filter(is_later_voter).map(|seed| seed.name.as_str());
+    let in_sink = marks.iter().filter(|&(name, &mark)| mark == Mark::Voter || named(&peers, name).is_none());
+    let witnesses =
+        in_file.chain(in_sink.map(|(name, _)| name.as_str())).filter(|name| !state.has_retired(name));
+    let silent: BTreeSet<_> =
+        witnesses.map(Name::from).filter(|name| !poll.reports.contains_key(name)).collect();
+    if silent.is_empty() {
+        return Ok(());
+    }
+    Err(format!(
+        "there is no answer from {}, which the configuration or the marks in the sink's nodes/ name, and this \
+         node's disk may be from before they voted; if that is for good, see --force-vote",
+        list(&Vec::from_iter(silent))
+    ))
+}
+
+fn named<'a>(peers: &'a [Peer], name: &str) -> Option<&'a Peer> {
+    peers.iter().find(|peer| peer.name == name)
+}

@@ -1,0 +1,71 @@
+//! The marks in the sink's `nodes/`, by which the only voter tells that its disk is current.
+//!
+//! Every running node keeps `NAME.mark` there. `NAME.voter` is empty, and is written before that node gets a vote.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crosstap_consensus::{Mark, Marks};
+use crosstap_export::layout::NODES;
+use crosstap_sink::{Sink, SinkError};
+use futures::future::BoxFuture;
+
+use crate::sink::NodeSink;
+
+const TIMEOUT: Duration = Duration::from_secs(15);
+/// A request to a dead mount keeps its thread, and Raft needs some too.
+const MAX_THREADS: usize = 64;
+
+pub struct SeatMarks {
+    sink: NodeSink,
+    /// The sink without the check for its marker, which an earlier release's may lack. A node's own mark proves as much.
+    unchecked: Sink,
+}
+
+impl SeatMarks {
+    pub fn new(sink: NodeSink) -> Result<SeatMarks, SinkError> {
+        Ok(SeatMarks { unchecked: Sink::open_marked(sink.files().address(), None)?, sink })
+    }
+}
+
+impl Marks for SeatMarks {
+    fn read(&self) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+        let sink = &self.unchecked;
+        Box::pin(bounded(sink, async { Ok(highest_marks(&sink.entries(NODES).await?.files)) }))
+    }
+
+    fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>> {
+        Box::pin(async move {
+            let (sink, path) = (self.sink.files(), format!("{NODES}/{name}.voter"));
+            bounded(sink, sink.try_put(&path, Default::default(), Duration::ZERO)).await
+        })
+    }
+}
+
+async fn bounded<T>(sink: &Sink, request: impl Future<Output = Result<T, SinkError>>) -> Result<T, String> {
+    let address = sink.address();
+    if sink.busy_threads() >= MAX_THREADS {
+        return Err(format!("requests to the sink {address} hang; once it is repaired, restart this node"));
+    }
+    let answer = tokio::time::timeout(TIMEOUT, request).await;
+    answer.map_err(|_| format!("the sink {address} does not answer"))?.map_err(|error| error.to_string())
+}
+
+fn highest_marks(paths: &[String]) -> BTreeMap<String, Mark> {
+    let named = |ending, mark| {
+        let names = paths.iter().filter_map(move |path| path.rsplit('/').next()?.strip_suffix(ending));
+        names.map(move |name| (name.to_owned(), mark))
+    };
+    named(".mark", Mark::Member).chain(named(".voter", Mark::Voter)).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_voters_mark_outranks_a_members_and_other_files_are_no_marks() {
+        let paths = ["a.b.mark", "n1.voter", "n1.mark", "notes.txt"].map(|name| format!("{NODES}/{name}"));
+        assert_eq!(highest_marks(&paths), [("a.b".into(), Mark::Member), ("n1".into(), Mark::Voter)].into());
+    }
+}
