@@ -1,16 +1,17 @@
 -- The views that the other queries use. First say where the records are:
 --   SET VARIABLE records = '/var/lib/crosstap/records/**/*.parquet';
 
-CREATE OR REPLACE MACRO scope_of(reasons, missing_taps, own_taps) AS CASE
+CREATE OR REPLACE MACRO scope_of(reasons, missing_taps, own_taps, lacks_bytes) AS CASE
     WHEN reasons = [] THEN NULL
-    WHEN NOT list_has_all(['tap_gap', 'tap_behind', 'after_gap'], reasons) OR list_has_any(missing_taps, own_taps) THEN 'own_taps'
+    WHEN NOT list_has_all(['tap_gap', 'tap_behind', 'after_gap', 'unwatched'], reasons) THEN 'own_taps'
+    WHEN list_has_any(missing_taps, own_taps) AND (list_has_any(['tap_gap', 'tap_behind'], reasons) OR lacks_bytes) THEN 'own_taps'
     WHEN list_contains(reasons, 'after_gap') THEN 'origin'
     ELSE 'other_taps' END;
 
 -- The files' rows. Those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
 SELECT * EXCLUDE (filename)
-        REPLACE (scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps) AS partial_scope),
+        REPLACE (scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope),
     filename IN (SELECT file_name FROM parquet_schema(getvariable('records'))
         GROUP BY file_name HAVING NOT bool_or(name = 'resumed_from')) AS version_1
 FROM (
@@ -103,7 +104,7 @@ WITH resumed AS MATERIALIZED (
         arg_max(ending, first_seen) AS ending,
         if(bool_or(path != 'no_reply'), 'one_way', 'no_reply') AS path,
         bool_or(partial) AS partial,
-        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap'],
+        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched'],
             lambda reason: reason IN flatten(list(partial_reasons))) AS partial_reasons,
         union_of(missing_taps) AS missing_taps,
         arg_min(handshake_rtt_us, first_seen) AS handshake_rtt_us,
@@ -145,5 +146,5 @@ SELECT * EXCLUDE (late_answer) REPLACE (
     if(handshake IN ('unanswered', 'half_open'), coalesce(late_answer, handshake), handshake) AS handshake,
     CASE WHEN c2s_taps = [] OR s2c_taps = [] THEN path WHEN c2s_taps = s2c_taps THEN 'symmetric' ELSE 'asymmetric' END
         AS path,
-    scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps) AS partial_scope)
+    scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope)
 FROM joined;

@@ -76,6 +76,7 @@ impl Agent {
             live: source.is_live(),
             shards: config.shards,
             step_us: slicing.step_us,
+            span: source.span(),
         };
         if hello.live && options.spool_bytes > 0 {
             spool::prepare(&options.spool_dir)?;
@@ -303,7 +304,7 @@ mod tests {
 
     #[test]
     fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
-        let fails = |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step_us: 1 }, 0);
+        let fails = |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step_us: 1, span: None }, 0);
         assert_eq!([true, false].map(fails), [false, true]);
     }
 }

@@ -97,9 +97,10 @@ pub struct Delivery {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum End {
     Clean,
-    /// The link was still busy, so the tap is missing from this time on if other captures go on.
-    Early {
-        missing_from_us: u64,
+    /// A capture has been read whole. See [`TapBuffer::finish_capture`].
+    Captured {
+        covers_until_us: u64,
+        missing_from_us: Option<u64>,
     },
     /// The rest of the input could not be read.
     Broken,
@@ -221,7 +222,9 @@ impl Shared {
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch, steady()));
         if let Some(end) = delivery.end {
             match end {
-                End::Early { missing_from_us } => state.buffer.finish_early(missing_from_us),
+                End::Captured { covers_until_us, missing_from_us } => {
+                    state.buffer.finish_capture(covers_until_us, missing_from_us)
+                }
                 End::Clean | End::Broken => state.buffer.finish(end == End::Broken),
             }
             state.finished = true;

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use anyhow::Context;
 use crosstap_conntrack::Output;
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, PartialReason, Record};
 use crosstap_slice::ParseCounters;
 
 use crate::block::SHARDS;
@@ -42,11 +42,13 @@ enum Task<'a, W> {
 struct Counted<'a, W> {
     writer: &'a mut W,
     records: u64,
+    unwatched: u64,
 }
 
 impl<W: RecordWriter> Output for Counted<'_, W> {
     fn record(&mut self, record: &Record) {
         self.records += 1;
+        self.unwatched += u64::from(record.partial_reasons.contains(PartialReason::Unwatched));
         self.writer.push(record);
     }
 
@@ -72,6 +74,7 @@ impl<W: RecordWriter> Output for Counted<'_, W> {
 #[derive(Default)]
 struct Written {
     records: u64,
+    unwatched: u64,
     error: Option<anyhow::Error>,
 }
 
@@ -133,12 +136,12 @@ pub fn run<W: RecordWriter>(
                 *gap = gap.start.max(start_us)..gap.end.min(round.horizon_us);
                 !gap.is_empty()
             });
-            taps.iter().for_each(|tap| tap.warn_of_early_end(round.horizon_us));
             return Ok(Outcome {
                 faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
                 taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.counters().clone())).collect(),
                 counters,
                 records: written.records,
+                unwatched: written.unwatched,
                 evicted: shards.iter().map(|shard| shard.stats().evicted).sum(),
                 evicted_dormant: shards.iter().map(|shard| shard.stats().evicted_dormant).sum(),
                 gaps,
@@ -182,12 +185,13 @@ impl<W: RecordWriter> Task<'_, W> {
         match self {
             Task::Read(tap, quota) => tap.read(quota),
             Task::Analyse(shards, writer) => {
-                let mut out = Counted { writer, records: 0 };
+                let mut out = Counted { writer, records: 0, unwatched: 0 };
                 shards.iter_mut().for_each(|shard| shard.run(round, scratch, &mut out));
-                let Counted { writer, records } = out;
+                let Counted { writer, records, unwatched } = out;
                 let error = writer.end_round().err();
                 let mut written = written.lock().unwrap();
                 written.records += records;
+                written.unwatched += unwatched;
                 written.error = written.error.take().or(error);
             }
         }

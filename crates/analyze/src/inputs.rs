@@ -1,6 +1,5 @@
 //! From the user's files to taps.
 
-use crosstap_conntrack::Stop;
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Event, Grouped, Inputs};
 use crosstap_slice::Feed;
 
@@ -15,12 +14,7 @@ const READER_BYTES: usize = 120 << 10;
 pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<Tap>> {
     let (Inputs { captured, spooled }, early) = grouped.align_reading(&IntoBlocks(Steps::new(rules.into())));
     let spooled = spooled.into_iter().map(|(name, paths)| spools::open(name, paths.into_iter()));
-    captured
-        .into_iter()
-        .zip(early)
-        .map(|(tap, early)| Ok(open_captured(tap, early, rules)))
-        .chain(spooled)
-        .collect()
+    captured.into_iter().zip(early).map(|(tap, early)| Ok(open_captured(tap, early))).chain(spooled).collect()
 }
 
 struct IntoBlocks(Steps);
@@ -42,8 +36,8 @@ impl EarlyReader for IntoBlocks {
     }
 }
 
-fn open_captured(captured: CapturedTap, early: Early<Inlet>, rules: Rules) -> Tap {
-    let clock_correction_us = captured.clock_offset_us;
+fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
+    let (clock_correction_us, span) = (captured.clock_offset_us, captured.span());
     let (mut inlet, end) = early.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
     let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES.max(block_bytes) + captured.held_bytes());
@@ -63,19 +57,16 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>, rules: Rules) -> Ta
                     Event::Frame(frame, restamped) => inlet.frame(frame, restamped),
                     Event::Gap(gap) => inlet.gaps().push(gap),
                     Event::Fault(fault) => inlet.faults.push(fault),
-                    Event::End { missing_from_us, .. } => {
-                        inlet.missing_from_us = missing_from_us;
-                        let until_us = inlet.end_us();
-                        let stop =
-                            missing_from_us.map(|missing_from_us| Stop { tap: 0, until_us, missing_from_us });
-                        inlet.gaps().extend(stop.map(|stop| stop.gap_from_us(rules.max_skew_us)..u64::MAX));
+                    Event::End(end) => {
+                        inlet.covers_until_us = end.covers_until_us;
+                        inlet.gaps().extend(end.missing_from_us.map(|from_us| from_us..u64::MAX));
                     }
                 }
                 !inlet.is_full()
             },
         )
     });
-    (tap.buffer_bytes, tap.clock_correction_us) = (buffer_bytes, clock_correction_us);
+    (tap.buffer_bytes, tap.clock_correction_us, tap.span) = (buffer_bytes, clock_correction_us, span);
     if let Some(inlet) = inlet {
         tap.take_over(inlet);
     }

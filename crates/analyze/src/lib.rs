@@ -56,6 +56,8 @@ pub struct Outcome {
     /// The counters of all taps together.
     pub counters: ParseCounters,
     pub records: u64,
+    /// The records that have the reason `unwatched`.
+    pub unwatched: u64,
     /// The records that were closed early for want of memory.
     pub evicted: u64,
     /// The dormant connections that were forgotten for want of memory.

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use crosstap_conntrack::Stop;
+use crosstap_conntrack::CaptureSpans;
 use crosstap_packet::TapId;
 use crosstap_slice::WINDOW_US;
 
@@ -28,7 +28,7 @@ pub struct Round {
     /// No later round has an item before this time. In the last round, the end of the feeds.
     pub horizon_us: u64,
     pub is_last: bool,
-    pub stops: Vec<Stop>,
+    pub spans: CaptureSpans,
 }
 
 /// What a round has of one of the [`Steps`].
@@ -44,14 +44,13 @@ impl Round {
         let slowest = (0..).zip(&*taps).filter_map(|(id, tap)| Some((tap.watermark_us()?, id))).min();
         let end_us = taps.iter().map(|tap| tap.inlet.end_us()).max().unwrap_or(0);
         let (horizon_us, last_id) = slowest.unwrap_or((end_us, TapId::MAX));
-        let mut round = Round { horizon_us, is_last: slowest.is_none(), ..Round::default() };
+        let spans = (0..).zip(taps.iter().map(Tap::span)).collect();
+        let mut round = Round { horizon_us, is_last: slowest.is_none(), spans, ..Round::default() };
         let mut parts = Vec::new();
         for (id, tap) in (0..).zip(taps) {
             // The horizon's own microsecond is split between rounds, since it may hold any number of packets.
             let taken = tap.inlet.queue().take_before(horizon_us.saturating_add((id <= last_id).into()));
             parts.extend(taken.into_iter().map(|part| (steps.at(part.span_us.start).start, id, part)));
-            let stop = |missing_from_us| Stop { tap: id, until_us: tap.inlet.end_us(), missing_from_us };
-            round.stops.extend(tap.inlet.missing_from_us.map(stop));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
         parts.sort_by_key(|&(step_us, ..)| step_us);

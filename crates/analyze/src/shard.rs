@@ -29,6 +29,7 @@ impl Shard {
     }
 
     pub fn run(&mut self, round: &Round, scratch: &mut Scratch, out: &mut impl Output) {
+        self.tracker.set_spans(&round.spans);
         for (tap, gap) in &round.gaps {
             self.tracker.declare_gap(*tap, gap.clone());
         }
@@ -46,7 +47,7 @@ impl Shard {
             scratch.rooms.iter_mut().for_each(|room| room.runs.end_step());
         }
         if round.is_last {
-            self.tracker.finish_captures(round.horizon_us, round.stops.iter().copied(), out);
+            self.tracker.finish(round.horizon_us, out);
         } else {
             self.tracker.advance(round.horizon_us, out);
         }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Marks, Packet};
-use crosstap_slice::{Feed, ParseCounters, STOPPING_US};
+use crosstap_slice::{CaptureSpan, Feed, ParseCounters};
 
 use crate::queue::{Queue, Quota};
 
@@ -15,6 +15,8 @@ pub struct Tap {
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
     pub(crate) clock_correction_us: i64,
+    /// Its end is in the inlet.
+    pub(crate) span: CaptureSpan,
     source: Option<Source>,
     pub(crate) inlet: Inlet,
 }
@@ -27,6 +29,7 @@ impl Tap {
             name: name.into(),
             buffer_bytes: 0,
             clock_correction_us: 0,
+            span: CaptureSpan::complete(0),
             source: Some(Box::new(source)),
             inlet: Inlet::with(Feed::with(Queue::new())),
         }
@@ -68,21 +71,9 @@ impl Tap {
         }
     }
 
-    pub(crate) fn warn_of_early_end(&self, end_us: u64) {
-        let own_end_us = self.inlet.end_us();
-        let early_us = end_us.saturating_sub(own_end_us);
-        if early_us > 0
-            && own_end_us > 0
-            && self
-                .inlet
-                .missing_from_us
-                .is_some_and(|from_us| from_us < end_us.saturating_add(STOPPING_US - 1))
-        {
-            let (name, early_s) = (&self.name, early_us as f64 / 1e6);
-            tracing::warn!(
-                "tap {name} ends {early_s:.3} s early; records that it could have touched are partial"
-            );
-        }
+    /// The time that it covers, as far as that is known.
+    pub(crate) fn span(&self) -> CaptureSpan {
+        CaptureSpan { until_us: self.inlet.covers_until_us, ..self.span }
     }
 
     fn close(&mut self) {
@@ -107,8 +98,8 @@ pub struct Inlet {
     check_at_packets: u64,
     last_item_us: u64,
     lost_since_us: Option<u64>,
-    /// If other taps go on past this time, this one has a gap from here on.
-    pub(crate) missing_from_us: Option<u64>,
+    /// The end of the tap's span, once its capture has ended.
+    pub(crate) covers_until_us: u64,
     pub(crate) faults: Vec<anyhow::Error>,
 }
 
@@ -119,7 +110,7 @@ impl Inlet {
             check_at_packets: 0,
             last_item_us: 0,
             lost_since_us: None,
-            missing_from_us: None,
+            covers_until_us: u64::MAX,
             faults: Vec::new(),
         }
     }

@@ -1,4 +1,4 @@
-//! What a capture says about itself: its interfaces, and the frames that they dropped.
+//! What a capture says about itself: its interfaces, the time that they were watched, and the frames that they dropped.
 
 use std::io::Read;
 use std::ops::Range;
@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_packet::{Frame, Parser};
 
 use crate::order::{Order, OrderFinder};
-use crate::records::{Record, Records, When};
+use crate::records::{Record, Records, Stated, When};
 use crate::timeline::JUMP_US;
 use crate::{Fault, Interfaces};
 
@@ -20,6 +20,8 @@ pub struct Contents {
     /// Of all frames together.
     pub order: Order,
     pub dropped: Vec<Dropped>,
+    /// By interface: when its capture began and ended, if its statistics say so and can be believed.
+    stated_us: Vec<[Option<u64>; 2]>,
     /// Nothing readable was left unread.
     pub is_whole: bool,
     /// No fault ended it.
@@ -49,6 +51,8 @@ struct Seen {
     last_us: u64,
     /// The first timestamp since the interface's last statistics.
     since_us: Option<u64>,
+    /// The first timestamp of all, once statistics have followed it.
+    first_us: Option<u64>,
     /// Later frames are shifted, so no timestamp tells where a frame will lie.
     has_stepped_back: bool,
     /// The place in [`Contents::dropped`] of the last drops that a frame reported.
@@ -88,12 +92,33 @@ impl Seen {
 
     /// The times that statistics give are believed only if they enclose the frames since the statistics before.
     fn span_of_statistics(&mut self, from_us: Option<u64>, to_us: Option<u64>) -> Range<u64> {
-        let (Some(first_us), Some(to_us)) = (self.since_us.take(), to_us) else { return WHOLE_FILE };
-        let encloses = |inner_us: u64, outer_us: u64| (inner_us + JUMP_US).wrapping_sub(outer_us) < ABSURD_US;
-        let is_believed = !self.has_stepped_back
-            && from_us.is_none_or(|from_us| encloses(first_us, from_us))
-            && encloses(to_us, self.last_us);
-        if is_believed { from_us.unwrap_or(0).min(first_us)..to_us.max(self.last_us) + 1 } else { WHOLE_FILE }
+        self.first_us = self.first_us.or(self.since_us);
+        match self.since_us.take().zip(to_us) {
+            Some((first_us, to_us)) if self.is_enclosed(first_us, from_us, to_us) => {
+                from_us.unwrap_or(0).min(first_us)..to_us.max(self.last_us) + 1
+            }
+            _ => WHOLE_FILE,
+        }
+    }
+
+    /// Whether its frames from `first_us` on lie between two times that statistics give.
+    fn is_enclosed(&self, first_us: u64, from_us: Option<u64>, to_us: u64) -> bool {
+        let is_after = |later_us: u64, us: u64| (later_us + JUMP_US).wrapping_sub(us) < ABSURD_US;
+        !self.has_stepped_back
+            && from_us.is_none_or(|from_us| is_after(first_us, from_us))
+            && is_after(to_us, self.last_us)
+    }
+
+    /// The start and end that statistics give. They are not this file's if it holds fewer frames than were captured, as
+    /// the last file of a rotation does.
+    fn believe(&self, Stated { start_us, end_us, frames }: Stated) -> [Option<u64>; 2] {
+        let first_us = self.first_us.or(self.since_us);
+        let fits = |end_us| first_us.is_none_or(|first_us| self.is_enclosed(first_us, start_us, end_us));
+        if frames <= self.order.order.frames && end_us.is_some_and(fits) {
+            [start_us, end_us]
+        } else {
+            [None; 2]
+        }
     }
 }
 
@@ -143,6 +168,10 @@ impl Contents {
                 add(&mut seen, &record, buffered.take(&record));
             }
         }
+        contents.stated_us = (0..)
+            .zip(&seen)
+            .map(|(number, seen)| seen.believe(records.interfaces().stated(number)))
+            .collect();
         let labels = (0..).map(|number| records.interfaces().label(number));
         contents.interfaces =
             seen.into_iter().zip(labels).map(|(seen, label)| (label, seen.order.order)).collect();
@@ -155,6 +184,22 @@ impl Contents {
         let is_used =
             |&at: &usize| self.interfaces[at].1.frames > 0 && interfaces.contains(&self.interfaces[at].0);
         (0..self.interfaces.len()).filter(is_used).collect()
+    }
+
+    /// When the capture of all of `interfaces` had begun, if the file says so.
+    pub fn stated_start_us(&self, interfaces: &Interfaces) -> Option<u64> {
+        self.stated_us(interfaces, 0)?.into_iter().max()
+    }
+
+    /// Until when the capture of all of `interfaces` went on, if the file says so.
+    pub fn stated_end_us(&self, interfaces: &Interfaces) -> Option<u64> {
+        self.stated_us(interfaces, 1)?.into_iter().min()
+    }
+
+    fn stated_us(&self, interfaces: &Interfaces, edge: usize) -> Option<Vec<u64>> {
+        let own =
+            self.interfaces.iter().zip(&self.stated_us).filter(|((label, _), _)| interfaces.contains(label));
+        own.map(|(_, stated_us)| stated_us[edge]).collect()
     }
 
     /// The order of some interfaces' frames.

@@ -12,6 +12,7 @@ mod log;
 mod output;
 mod prefix_list;
 mod process;
+mod unwatched;
 
 use std::io::Write;
 use std::process::ExitCode;

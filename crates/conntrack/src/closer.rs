@@ -9,6 +9,7 @@ use crosstap_tcp::{HalfOpen, may_retry_late};
 use crate::booking::MINUTE_US;
 use crate::state::{CloseCause, Emit, TrackerState};
 use crate::table::entry::{Counted, EarlyReasons, Entry, Tracked, flow_key};
+use crate::unwatched::Exposure;
 
 /// Few enough to be still in the cache when they are exported.
 const BATCH: usize = 128;
@@ -60,8 +61,11 @@ impl Closer {
             && (is_booked || reasons.counted() == Counted::No && first_us / MINUTE_US == last_us / MINUTE_US)
             && !may_retry_late(last_us - first_us, &state.rules)
             && state.early.is_clear_of(last_us)
-            && state.outages.stopped_before(last_us).next().is_none()
-            && !state.outages.overlap(window.clone());
+            && !state.outages.overlap(window.clone())
+            && !state.outages.unwatched.touches(|| {
+                let path = half_open.bare(&flow_key(key), &state.rules).shape.path;
+                Exposure::new(path, (first_us, last_us), window.clone())
+            });
         if is_plain {
             if self.rows.len() == self.rows.capacity() {
                 self.flush(out);

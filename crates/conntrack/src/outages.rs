@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
-use crosstap_slice::STOPPING_US;
 
 use crate::schedule::Timeouts;
+use crate::unwatched::{Exposure, Unwatched};
 
 /// The outages that can still affect a record.
 ///
@@ -25,35 +25,7 @@ pub(crate) struct FeedOutages {
     /// The earliest exposure among the connections that had a packet since `round_start_us`.
     round_exposure_us: u64,
     round_start_us: u64,
-    /// The taps whose captures stopped just before the end, and when. Empty but while the tracker finishes.
-    pub stops: Vec<(TapId, u64)>,
-}
-
-/// A capture that ended in mid-traffic. See [`STOPPING_US`].
-#[derive(Clone, Copy, Debug)]
-pub struct Stop {
-    pub tap: TapId,
-    /// The end of its feed, just after its last packet.
-    pub until_us: u64,
-    /// [`STOPPING_US`] after the stop is evident, unless the capture is known to be missing sooner.
-    pub missing_from_us: u64,
-}
-
-impl Stop {
-    /// Where its gap begins, if the others go on for so long: once the stop is evident, and clocks cannot explain it.
-    pub fn gap_from_us(&self, max_skew_us: u64) -> u64 {
-        let apart_us = self.until_us.saturating_add(STOPPING_US.max(2 * max_skew_us));
-        apart_us.clamp(self.missing_from_us.saturating_sub(STOPPING_US), self.missing_from_us)
-    }
-
-    /// After when it may lack packets, if all feeds end at `end_us`.
-    pub(crate) fn time_us(&self, end_us: u64) -> Option<u64> {
-        // Only a silence that lasts beyond this is unusual. It then counts from its start.
-        let evident_us = self.missing_from_us.saturating_sub(STOPPING_US);
-        // One that is missing since long has had its gap, and may belong to an earlier replay.
-        let is_recent = self.missing_from_us.saturating_add(STOPPING_US) > end_us;
-        (is_recent && evident_us + 1 < end_us).then(|| evident_us.min(self.until_us.saturating_sub(1)))
-    }
+    pub unwatched: Unwatched,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -162,9 +134,13 @@ impl FeedOutages {
         self.overlap(window) && taps.any(|tap| self.cached.taps.binary_search(tap).is_ok())
     }
 
-    /// Whether an outage has ended in `since_us..=window.start`, at a source that has none in `window`.
+    /// Whether an outage has ended in `since_us..=window.start`, at a source that has none in `window`. A
+    /// capture's late start counts as such an end.
     #[inline]
     pub fn has_ended(&mut self, since_us: u64, window: Range<u64>) -> bool {
+        if self.unwatched.late_start_us().is_some_and(|us| (since_us..=window.start).contains(&us)) {
+            return true;
+        }
         if self.latest_end_us <= window.start {
             return self.latest_end_us >= since_us;
         }
@@ -172,9 +148,40 @@ impl FeedOutages {
         self.cached.earlier_end_us >= since_us
     }
 
-    /// Shows `record` to `read`, marked with the outages that overlap `window`.
+    /// Shows `record` to `read`, marked with the outages and the unwatched time that overlap `window`.
     #[inline]
     pub fn with_marks<R>(
+        &mut self,
+        record: &mut Record,
+        window: Range<u64>,
+        read: impl FnOnce(&Record) -> R,
+    ) -> R {
+        let exposure = |record: &Record| {
+            let first_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
+            Exposure::new(record.path, (first_us, record.last_seen_us), window.clone())
+        };
+        if !self.unwatched.touches(|| exposure(record)) {
+            return self.with_outages(record, window, read);
+        }
+        read(&self.marked_unwatched(record, &exposure(record), window.clone()))
+    }
+
+    #[cold]
+    fn marked_unwatched(&mut self, record: &mut Record, exposure: &Exposure, window: Range<u64>) -> Record {
+        let mut marked = self.with_outages(record, window, Record::clone);
+        // Beside a gap, a tap of its own among the missing would read as having had that gap, and reports would
+        // leave the record out.
+        let spares_own = marked.partial_reasons.names_gaps() && !record.lacks_bytes();
+        let is_own = |tap: &TapId| record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap);
+        marked.missing_taps.extend(self.unwatched.taps(exposure).filter(|tap| !(spares_own && is_own(tap))));
+        marked.missing_taps.sort_unstable();
+        marked.missing_taps.dedup();
+        marked.partial_reasons.insert(PartialReason::Unwatched);
+        marked
+    }
+
+    #[inline]
+    fn with_outages<R>(
         &mut self,
         record: &mut Record,
         window: Range<u64>,
@@ -190,31 +197,6 @@ impl FeedOutages {
         std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
         record.partial_reasons = own_reasons;
         result
-    }
-
-    /// The taps whose captures had stopped when a packet came at `time_us`.
-    #[inline]
-    pub fn stopped_before(&self, time_us: u64) -> impl Iterator<Item = TapId> + '_ {
-        self.stops.iter().filter(move |&&(_, stop_us)| stop_us < time_us).map(|&(tap, _)| tap)
-    }
-
-    /// As [`with_marks`](Self::with_marks), and also with the taps that had stopped before the record's last packet.
-    #[inline]
-    pub fn with_last_marks<R>(
-        &mut self,
-        record: &mut Record,
-        window: Range<u64>,
-        read: impl FnOnce(&Record) -> R,
-    ) -> R {
-        if self.stopped_before(record.last_seen_us).next().is_none() {
-            return self.with_marks(record, window, read);
-        }
-        let mut marked = self.with_marks(record, window, Record::clone);
-        marked.partial_reasons.insert(PartialReason::TapGap);
-        marked.missing_taps.extend(self.stopped_before(record.last_seen_us));
-        marked.missing_taps.sort_unstable();
-        marked.missing_taps.dedup();
-        read(&marked)
     }
 
     fn compute_overlap(&mut self, window: Range<u64>) {

@@ -46,7 +46,6 @@ pub type Early<T> = Option<(T, EarlyEnd)>;
 #[derive(Clone, Copy)]
 pub struct EarlyEnd {
     pub(crate) last_us: u64,
-    pub(crate) usual_silence_us: u64,
 }
 
 /// Whether the taps are all small, and together fit an eighth of the memory.
@@ -102,7 +101,7 @@ impl<C: Cutter> Attempt<C> {
         let has_surprises = capture.has_restarted()
             || capture.dropped() > 0
             || capture.described_interfaces() > file.contents.interfaces.len().max(1);
-        let end = EarlyEnd { last_us: capture.last_us(), usual_silence_us: capture.usual_silence_us() };
+        let end = EarlyEnd { last_us: capture.last_us() };
         self.end = (!has_surprises).then_some(end);
     }
 

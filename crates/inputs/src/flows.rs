@@ -1,7 +1,6 @@
 //! What some frames show of each direction of their connections.
 
 use std::hash::BuildHasher;
-use std::hint::select_unpredictable as select;
 
 use crosstap_capture::STEADY_US;
 use crosstap_packet::{Brief, Flags, Flow, Parsed, Side};
@@ -12,10 +11,7 @@ use foldhash::quality::FixedState;
 const MAX_DIRECTIONS: usize = 2048;
 /// Traffic is steady if it shows this many connections. A silence long enough for as many more is taken for a
 /// stopped capture.
-pub const STEADY_CONNECTIONS: u64 = 20;
-/// Traffic with this many active directions does not stop all at once, so if it seems to, the capture
-/// stopped.
-pub const BUSY_DIRECTIONS: usize = 5;
+const STEADY_CONNECTIONS: u64 = 20;
 
 #[derive(Default)]
 pub struct Flows {
@@ -51,25 +47,16 @@ pub struct Known {
 
 pub struct Direction {
     name: Name,
-    pub first_us: u64,
-    pub last_us: u64,
-    /// Its first packet was no SYN. The ports may have been opened anew since.
-    pub is_midstream: bool,
-    /// It has shown a SYN, a FIN or reset, and payload.
+    /// It has shown a SYN, and payload.
     pub opened: bool,
-    pub closed: bool,
     pub has_data: bool,
     pub lowest_seq: u32,
     pub next_seq: u32,
     /// The most bytes that it has passed over at once, as it does when others take another path.
     pub longest_skip: u32,
-    skipped_to: u32,
     /// Its first and highest acknowledgement, and the most by which one advanced.
     pub acks: Option<(u32, u32)>,
     pub longest_ack_step: u32,
-    stepped_to: u32,
-    /// The first and the last time at which it proved that the other side had just sent something.
-    pub answered_us: Option<(u64, u64)>,
 }
 
 /// How far `a` is beyond `b`, modulo 2^32.
@@ -79,31 +66,10 @@ pub fn ahead(a: u32, b: u32) -> u32 {
 }
 
 impl Direction {
-    /// Whether `other`, the same direction at another tap, has leapt over most of this one's numbers at once. A leap
-    /// that this tap saw too is the sender's own.
-    pub fn is_detour_of(&self, other: &Direction) -> bool {
-        let is_leapt = |(from, to): (u32, u32), leap: u32, landing: u32| {
-            let outside = u64::from(ahead(landing.wrapping_sub(leap), from)) + u64::from(ahead(to, landing));
-            2 * outside < u64::from(ahead(to, from))
-        };
-        (other.longest_skip > self.longest_skip
-            && is_leapt((self.lowest_seq, self.next_seq), other.longest_skip, other.skipped_to))
-            || (other.longest_ack_step > self.longest_ack_step
-                && self.acks.is_some_and(|acks| is_leapt(acks, other.longest_ack_step, other.stepped_to)))
-    }
-
-    /// Whether it has sent or acknowledged more than `other`, the same direction at another tap.
-    pub fn goes_beyond(&self, other: &Direction) -> bool {
-        ahead(self.next_seq, other.next_seq) > 0
-            || self.acks.is_some_and(|(_, own)| other.acks.is_none_or(|(_, seen)| ahead(own, seen) > 0))
-    }
-
     #[inline(always)]
-    fn add(&mut self, segment: &Brief, time_us: u64) {
+    fn add(&mut self, segment: &Brief) {
         let flags = segment.flags();
-        self.last_us = time_us;
         self.opened |= flags.any(Flags::SYN);
-        self.closed |= flags.any(Flags::FIN | Flags::RST);
         if flags.any(Flags::RST) {
             return;
         }
@@ -111,21 +77,13 @@ impl Direction {
         let end = segment.end.wrapping_add(flags.any(Flags::SYN | Flags::FIN).into());
         self.lowest_seq = self.lowest_seq.wrapping_sub(ahead(self.lowest_seq, segment.seq()));
         let skip = ahead(segment.seq(), self.next_seq);
-        self.skipped_to = select(skip > self.longest_skip, segment.seq(), self.skipped_to);
         self.longest_skip = self.longest_skip.max(skip);
         self.next_seq = self.next_seq.wrapping_add(ahead(end, self.next_seq));
         if flags.any(Flags::ACK) {
-            let is_first = self.acks.is_none();
             let (_, highest) = self.acks.get_or_insert((segment.ack, segment.ack));
             let step = ahead(segment.ack, *highest);
             *highest = highest.wrapping_add(step);
-            self.stepped_to = select(step > self.longest_ack_step, segment.ack, self.stepped_to);
             self.longest_ack_step = self.longest_ack_step.max(step);
-            let answers = (step > 0) | (is_first & self.opened);
-            match &mut self.answered_us {
-                Some((_, last_us)) => *last_us = select(answers, time_us, *last_us),
-                None => self.answered_us = answers.then_some((time_us, time_us)),
-            }
         }
     }
 }
@@ -156,56 +114,30 @@ impl Flows {
         }
         if let Some(direction) = self.directions.get_mut(flow) {
             let before = (direction.next_seq, direction.acks);
-            direction.add(brief, time_us);
+            direction.add(brief);
             let is_stale = before == (direction.next_seq, direction.acks);
             return Some(Known { name: direction.name, follows_syn: direction.opened, is_stale });
         }
         if takes_new {
-            self.open(flow, brief, time_us);
+            self.open(flow, brief);
         }
         None
     }
 
     #[inline(never)]
-    fn open(&mut self, flow: &Flow, first: &Brief, time_us: u64) {
+    fn open(&mut self, flow: &Flow, first: &Brief) {
         let mut direction = Direction {
             name: Name::of(flow),
-            first_us: time_us,
-            last_us: time_us,
-            is_midstream: !first.flags().any(Flags::SYN),
             opened: false,
-            closed: false,
             has_data: false,
             lowest_seq: first.seq(),
             next_seq: first.seq(),
             longest_skip: 0,
-            skipped_to: 0,
             acks: None,
             longest_ack_step: 0,
-            stepped_to: 0,
-            answered_us: None,
         };
-        direction.add(first, time_us);
+        direction.add(first);
         self.directions.insert(*flow, direction);
-    }
-
-    /// The open directions that began or made progress within `span_us` of the end.
-    pub fn busy_at_end(&self, span_us: u64) -> impl Iterator<Item = (&Flow, &Direction)> {
-        let since_us = self.last_us().unwrap_or(0).saturating_sub(span_us);
-        self.directions.iter().filter(move |&(flow, direction)| {
-            let flows = direction.has_data || direction.longest_ack_step > 0;
-            since_us <= if flows { direction.last_us } else { direction.first_us }
-                && !direction.closed
-                && self.directions.get(&flow.reversed()).is_none_or(|other| !other.closed)
-        })
-    }
-
-    /// Makes room, if there is none, by forgetting the directions that have been silent for `span_us`.
-    pub fn forget_silent(&mut self, span_us: u64) {
-        let since_us = self.last_us().unwrap_or(0).saturating_sub(span_us);
-        if self.is_full() {
-            self.directions.retain(|_, direction| direction.last_us >= since_us);
-        }
     }
 
     /// Some directions may have been left out.

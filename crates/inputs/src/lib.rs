@@ -1,18 +1,15 @@
 //! Turns the files that a user names into taps on one clock, for `analyze`, `replay` and `tap` alike.
 //!
 //! [`open`] looks at the start of every file, and groups the files into taps. [`Grouped::align`] compares the taps'
-//! clocks, and finds the time that a tap did not cover. A [`Reader`] then gives one tap's frames and gaps.
+//! clocks. A [`Reader`] then gives one tap's frames, its gaps, and the end of the time that it covers.
 
 mod arguments;
-mod census;
 mod clocks;
-mod coverage;
 mod early;
 mod flows;
 mod grouping;
 mod input;
 mod missing_file;
-mod moved;
 mod names;
 mod packets;
 mod parts;
@@ -21,7 +18,6 @@ mod pump;
 mod reader;
 mod sample;
 mod sieve;
-mod tail;
 mod tap;
 mod tap_clock;
 mod unreadable;
@@ -39,7 +35,7 @@ pub use crate::early::{Early, EarlyEnd, EarlyReader};
 pub use crate::input::PIPE_START_BYTES;
 pub use crate::pipe::{Pipe, is_pipe};
 use crate::pump::Pipes;
-pub use crate::reader::{Event, Reader};
+pub use crate::reader::{End, Event, Reader};
 pub use crate::tap::CapturedTap;
 
 #[derive(Clone, Copy)]
@@ -124,6 +120,12 @@ impl Grouped {
         &self.inputs
     }
 
+    /// Takes the user's word for whether every capture covers the whole run.
+    pub fn with_complete(mut self, is_complete: bool) -> Grouped {
+        self.inputs.captured.iter_mut().for_each(|tap| tap.is_complete = is_complete);
+        self
+    }
+
     pub fn align(self) -> Inputs {
         self.align_reading(&()).0
     }
@@ -136,8 +138,7 @@ impl Grouped {
             if taps.len() < 2 {
                 return Vec::from_iter(taps.iter().map(|_| None));
             }
-            let (samples, early) = clocks::align(taps, tolerance_us, memory_bytes, reader);
-            coverage::find_gaps(taps, &samples, tolerance_us as u64);
+            let early = clocks::align(taps, tolerance_us, memory_bytes, reader);
             let is_right = |tap: &CapturedTap| tap.clock_offset_us == 0 && tap.gaps.is_empty();
             early.into_iter().zip(&*taps).map(|(early, tap)| early.filter(|_| is_right(tap))).collect()
         });

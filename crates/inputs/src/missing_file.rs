@@ -12,7 +12,7 @@ use crate::names;
 
 /// A silence is unusual if it is this many times as long as any other, and a sequence number or an acknowledgement leaps if it
 /// advances this many times as far as any other.
-const UNUSUAL: u64 = 4;
+pub const UNUSUAL: u64 = 4;
 
 /// Files are of one length if they differ by no more than this part of it. Their first frames come a little after they begin.
 const LENGTH_PARTS: u64 = 8;

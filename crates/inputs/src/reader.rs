@@ -7,22 +7,17 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP_US, PAUSE_US};
 use crosstap_packet::{Frame, TcpSearch};
-use crosstap_slice::STOPPING_US;
 
 use crate::clocks::Steps;
-use crate::coverage::UNUSUAL;
 use crate::input::Input;
-use crate::tail::Tail;
-use crate::tap::{CapturedTap, End};
+use crate::missing_file::UNUSUAL;
+use crate::tap::CapturedTap;
 use crate::tap_clock::TapClock;
 use crate::{EarlyEnd, missing_file, names, seconds, unreadable};
 
-/// How many frames are read between two looks at how near the end is.
-const WATCH_FRAMES: u32 = 1024;
+/// How many frames are read one by one before a burst is tried again.
+const SINGLE_FRAMES: u32 = 1024;
 const MAX_WARNINGS: u32 = 10;
-/// If nobody knows how long the other taps go on, a stop is evident after this at the latest. The connections that it has
-/// cut off must not time out first, so it is under half of the default `idle-timeout`.
-const LONGEST_DOUBT_US: u64 = 8_000_000;
 
 pub enum Event<'a> {
     /// A frame, and whether its time is a stand-in. Times never decrease.
@@ -33,8 +28,19 @@ pub enum Event<'a> {
     Gap(Range<u64>),
     /// Something could not be read. Its gap is reported too.
     Fault(anyhow::Error),
-    /// The last event. If other taps go on past `missing_from_us`, this one is missing. See [`STOPPING_US`].
-    End { missing_from_us: Option<u64>, is_broken: bool },
+    /// The last event.
+    End(End),
+}
+
+/// How a capture ends.
+#[derive(Clone, Copy)]
+pub struct End {
+    /// The end of its [span](CapturedTap::span).
+    pub covers_until_us: u64,
+    /// Where a gap begins that lasts for as long as other taps go on.
+    pub missing_from_us: Option<u64>,
+    /// The rest of it could not be read.
+    pub is_broken: bool,
 }
 
 pub struct Reader {
@@ -53,10 +59,7 @@ pub struct Reader {
     search: Option<TcpSearch>,
     warnings: u32,
     lacks_clock: bool,
-    /// Among the frames that were read early.
-    usual_silence_us: u64,
     clock: TapClock,
-    tail: Tail,
     tap: CapturedTap,
 }
 
@@ -136,17 +139,15 @@ impl Reader {
             has_ended: false,
             search: tap.may_be_unreadable.then(TcpSearch::default),
             warnings: 0,
-            usual_silence_us: 0,
-            tail: Tail::new(&tap),
             lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
             clock: TapClock::new(tap.clock_offset_us, gaps, step_finder),
             tap,
         }
     }
 
-    pub(crate) fn after(mut self, EarlyEnd { last_us, usual_silence_us }: EarlyEnd) -> Reader {
+    pub(crate) fn after(mut self, EarlyEnd { last_us }: EarlyEnd) -> Reader {
         self.clock.skip_to(last_us);
-        Reader { next: self.tap.files.len(), usual_silence_us, ..self }
+        Reader { next: self.tap.files.len(), ..self }
     }
 
     /// Passes on events until `each` returns false for a frame. Returns false after the last event.
@@ -159,15 +160,12 @@ impl Reader {
             };
             let clock = &mut self.clock;
             let mut recheck = self.tap.recheck.as_mut().filter(|_| !self.lacks_clock);
-            let is_watched = self.tail.is_watching(self.current, capture.frames())
-                || self.search.is_some()
-                || recheck.is_some();
-            let mut frames_left = WATCH_FRAMES;
+            let is_watched = self.search.is_some() || recheck.is_some();
+            let mut frames_left = SINGLE_FRAMES;
             if self.search.is_none()
                 && !self.lacks_clock
                 && let Some(goes_on) = clock.pass_burst(capture, |burst| each(Event::Burst(burst)))
             {
-                self.tail.add(capture.last_burst(clock.offset_us));
                 recheck.iter_mut().for_each(|recheck| recheck.add(capture.last_burst(clock.offset_us)));
                 if !goes_on {
                     return true;
@@ -185,7 +183,6 @@ impl Reader {
                         };
                         if is_watched {
                             self.search.iter_mut().for_each(|search| search.add(frame));
-                            self.tail.add(std::iter::once(frame));
                             recheck.iter_mut().for_each(|recheck| recheck.add(std::iter::once(frame)));
                         }
                         frames_left -= 1;
@@ -339,28 +336,21 @@ impl Reader {
             let gaps = clock.unplanned_gaps;
             tracing::warn!("tap {name}: gaps from dropped frames, missing files or clock steps: {gaps}");
         }
-        let usual_us =
-            self.capture.take().map_or(self.usual_silence_us, |capture| capture.usual_silence_us());
-        let missing_from_us = match self.tap.end {
-            _ if self.has_fault => Some(clock.last_us()),
-            End::Early => Some(clock.last_us()),
-            _ if let Some(from_us) = clock.unfinished_gap_us() => Some(from_us),
-            End::Quiet => None,
-            End::CutOff => Some(clock.last_us() + STOPPING_US),
-            End::Unseen if !self.tail.is_abrupt() => None,
-            // The silence is only the evidence. Connections that the stop cut off could time out within it.
-            End::Abrupt | End::Unseen
-                if clock.last_us() + self.tap.margin_us.max(UNUSUAL * usual_us) < self.tap.all_until_us =>
-            {
-                Some(clock.last_us())
-            }
-            End::Abrupt | End::Unseen => {
-                let longest_us = if self.tap.are_ends_known { u64::MAX } else { LONGEST_DOUBT_US };
-                let doubt_us = (UNUSUAL * usual_us).min(longest_us);
-                Some(clock.last_us() + self.tap.margin_us.max(doubt_us + STOPPING_US))
-            }
-        };
-        each(Event::End { missing_from_us, is_broken: self.has_fault });
+        self.capture = None;
+        let is_broken = self.has_fault;
+        let missing_from_us = if is_broken { Some(clock.last_us()) } else { clock.unfinished_gap_us() };
+        // What a broken capture lacks is a gap, which says more.
+        let covers_until_us =
+            if self.tap.is_complete || is_broken { u64::MAX } else { self.covers_until_us() };
+        each(Event::End(End { covers_until_us, missing_from_us, is_broken }));
+    }
+
+    /// Just after the last frame, or the end that its file states.
+    fn covers_until_us(&self) -> u64 {
+        let last = self.tap.files.iter().rfind(|file| file.head.first_us.is_some()).or(self.tap.files.last());
+        let stated_us = last.and_then(|file| file.contents.stated_end_us(&self.tap.interfaces));
+        stated_us.map_or(0, |us| us.saturating_add_signed(-self.clock.offset_us)).max(self.clock.last_us())
+            + 1
     }
 }
 

@@ -100,10 +100,6 @@ impl Sample {
                     frames += sample.add_all(burst, attempt, timed.as_deref_mut());
                 }
                 last_us = capture.last_us();
-                if sample.flows.is_full() {
-                    // Then only the real reading can judge the tap's end.
-                    attempt.give_up();
-                }
             }
             if frames == max_frames || !file.is_repeatable() {
                 return Sample { sightings: sieve.finish(), is_exhausted: frames < max_frames, ..sample };

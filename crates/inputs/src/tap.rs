@@ -7,11 +7,12 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crosstap_capture::{Compression, Interfaces, Sorting};
+use crosstap_slice::CaptureSpan;
 
 use crate::clocks::{Recheck, StepFinder};
 use crate::input::Input;
 use crate::pump::AHEAD_BYTES;
-use crate::{EarlyEnd, Pipe, Reader, coverage, unreadable};
+use crate::{EarlyEnd, Pipe, Reader, unreadable};
 
 /// A file is known by its length and this much of its start.
 const IDENTITY_BYTES: u64 = 1 << 20;
@@ -30,33 +31,13 @@ pub struct CapturedTap {
     pub clock_offset_us: i64,
     /// What is known beforehand to be missing, on the corrected clock.
     pub(crate) gaps: Vec<Range<u64>>,
-    pub(crate) end: End,
-    /// Taps that start or end this close together do so at the same time.
-    pub(crate) margin_us: u64,
-    /// The last of all taps is known to go on until then, on the corrected clock.
-    pub(crate) all_until_us: u64,
-    /// No tap can go on for longer than its first reading has shown.
-    pub(crate) are_ends_known: bool,
+    /// The user states that it covers the whole run.
+    pub is_complete: bool,
     /// It has a pipe, and no TCP has been seen yet.
     pub(crate) may_be_unreadable: bool,
     pub(crate) first_stamp_us: Option<u64>,
     pub(crate) step_finder: Option<StepFinder>,
     pub(crate) recheck: Option<Box<Recheck>>,
-}
-
-/// What it means if other taps go on after this one's last frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum End {
-    /// Its link has fallen quiet.
-    Quiet,
-    /// Its traffic is in full flow at its end, so its capture has stopped once the silence is unusual.
-    Abrupt,
-    /// Other taps show that packets were missed after its end, and stop soon after it.
-    CutOff,
-    /// Other taps show that its capture has stopped.
-    Early,
-    /// Its end has not been looked at yet.
-    Unseen,
 }
 
 impl CapturedTap {
@@ -74,10 +55,7 @@ impl CapturedTap {
             expects_interfaces,
             clock_offset_us: 0,
             gaps: Vec::new(),
-            end: End::Unseen,
-            margin_us: coverage::margin_us(0),
-            all_until_us: 0,
-            are_ends_known: false,
+            is_complete: false,
             step_finder: None,
             recheck: None,
             may_be_unreadable: false,
@@ -99,6 +77,14 @@ impl CapturedTap {
     /// When its first frame came, on the corrected clock.
     pub fn first_us(&self) -> Option<u64> {
         Some(self.corrected(self.first_stamp_us?))
+    }
+
+    /// The time that it covers, on the corrected clock. Only its [`Reader`] can tell the end.
+    pub fn span(&self) -> CaptureSpan {
+        let first_us = self.first_us().unwrap_or(u64::MAX);
+        let stated_us = self.files.first().and_then(|file| file.contents.stated_start_us(&self.interfaces));
+        let from_us = stated_us.map_or(first_us, |stated_us| self.corrected(stated_us).min(first_us));
+        CaptureSpan { from_us: if self.is_complete { 0 } else { from_us }, until_us: u64::MAX, first_us }
     }
 
     /// Its highest timestamp that is known beforehand, on the corrected clock.

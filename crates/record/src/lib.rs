@@ -61,10 +61,12 @@ impl Record {
         }
         let is_missing = |tap| self.missing_taps.binary_search(tap).is_ok();
         let spares_counts = |reason| {
-            matches!(reason, PartialReason::TapGap | PartialReason::TapBehind | PartialReason::AfterGap)
+            use PartialReason::{AfterGap, TapBehind, TapGap, Unwatched};
+            matches!(reason, TapGap | TapBehind | AfterGap | Unwatched)
         };
         let touches_counts = !self.partial_reasons.iter().all(spares_counts)
-            || self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing);
+            || (self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing)
+                && (self.partial_reasons.names_gaps() || self.lacks_bytes()));
         Some(if touches_counts {
             PartialScope::OwnTaps
         } else if self.partial_reasons.contains(PartialReason::AfterGap) {
@@ -72,6 +74,12 @@ impl Record {
         } else {
             PartialScope::OtherTaps
         })
+    }
+
+    /// Whether its taps missed bytes that were acknowledged.
+    #[inline]
+    pub fn lacks_bytes(&self) -> bool {
+        self.c2s.gap_bytes > Some(0) || self.s2c.gap_bytes > Some(0)
     }
 }
 
@@ -177,6 +185,7 @@ text_enum! {
         EarlierTapGap = "earlier_tap_gap",
         TapBehind = "tap_behind",
         AfterGap = "after_gap",
+        Unwatched = "unwatched",
     }
 }
 
@@ -231,6 +240,11 @@ impl PartialReasons {
 
     pub fn contains(self, reason: PartialReason) -> bool {
         self.0 & (1 << reason as u8) != 0
+    }
+
+    /// Whether some of a record's `missing_taps` are known to have been missing, and not merely unwatched.
+    pub fn names_gaps(self) -> bool {
+        self.contains(PartialReason::TapGap) || self.contains(PartialReason::TapBehind)
     }
 
     pub fn is_empty(self) -> bool {

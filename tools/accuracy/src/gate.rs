@@ -1,7 +1,6 @@
 //! What a change may cost in accuracy: several builds of `crosstap` analyse the same files, and are scored against their truth.
 
 use std::fmt;
-use std::path::PathBuf;
 
 use anyhow::Result;
 use rayon::prelude::*;
@@ -9,7 +8,7 @@ use rayon::prelude::*;
 use crate::generated::generate;
 use crate::lab::{Scenario, Score, Verdict};
 use crate::variants::{Change, Variant};
-use crate::{Feed, Records, pcap, peaks};
+use crate::{Feed, Program, Records, pcap, peaks};
 
 /// Errors, but for the last two, which are connections in 10,000.
 pub const COLUMNS: [&str; 16] = [
@@ -53,7 +52,7 @@ pub struct Row {
     before: Cells,
     after: Cells,
     true_packets: u64,
-    /// The counts in whole records that were right and are wrong.
+    /// The counts in usable records that were right and are wrong.
     pub spoiled: Vec<String>,
     /// How many were wrong and are right.
     mended: usize,
@@ -63,7 +62,7 @@ pub struct Row {
 type Trial<'a> = (&'a Scenario, &'a [Feed], Variant);
 
 /// Scores the cases whose names contain `only`. Each has a row for every program after the first, which is the baseline.
-pub fn run(mut scenarios: Vec<Scenario>, only: &str, seed: u64, programs: &[PathBuf]) -> Result<Vec<Row>> {
+pub fn run(mut scenarios: Vec<Scenario>, only: &str, seed: u64, programs: &[Program]) -> Result<Vec<Row>> {
     let feeds = scenarios.par_iter().map(Scenario::feeds).collect::<Result<Vec<_>>>()?;
     scenarios.par_iter_mut().zip(&feeds).for_each(|(scenario, feeds)| peaks::add_to(scenario, feeds));
     // Sprayed taps behind sprayed taps are a known limit, and their error would hide that of all others.
@@ -91,7 +90,7 @@ pub fn run(mut scenarios: Vec<Scenario>, only: &str, seed: u64, programs: &[Path
 }
 
 impl Row {
-    fn of(name: String, trials: Vec<Trial>, programs: &[PathBuf]) -> Result<Vec<Row>> {
+    fn of(name: String, trials: Vec<Trial>, programs: &[Program]) -> Result<Vec<Row>> {
         let mut sums = vec![(Score::default(), Vec::new(), 0); programs.len()];
         for (scenario, feeds, variant) in trials {
             let (folder, mut files) = (tempfile::tempdir()?, Vec::new());
@@ -128,7 +127,7 @@ impl Row {
             }
         }
         let rows = programs.iter().zip(&sums).skip(1).map(|(program, (score, spoiled, mended))| Row {
-            name: format!("{name}, {}", program.file_name().unwrap_or_default().display()),
+            name: format!("{name}, {}", program.path.file_name().unwrap_or_default().display()),
             before: cells(&sums[0].0),
             after: cells(score),
             true_packets: score.counts.packets.truth,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use crosstap_record::{Direction, Handshake, Record};
+use crosstap_record::{Direction, Handshake, PartialScope, Record};
 
 use crate::table::{self, Row};
 use crate::{Feed, Records};
@@ -100,7 +100,7 @@ pub struct Measure {
 pub struct Score {
     pub connections: usize,
     pub records: usize,
-    /// Connections with exactly one record that is not partial.
+    /// Connections with exactly one record, which reports can use.
     pub matched: usize,
     pub wrong_taps: usize,
     pub wrong_handshakes: usize,
@@ -141,19 +141,19 @@ impl Scenario {
         taps.iter().flat_map(|tap| tap.paths().map(|path| Feed::read(&tap.name, path))).collect()
     }
 
-    /// Each connection's record, if it has exactly one and that is whole.
+    /// Each connection's record, if it has exactly one and reports can use that.
     fn matches<'r>(&self, records: &'r Records) -> impl Iterator<Item = (&Truth, Option<&'r Record>)> {
         let mut by_identity = HashMap::<Identity, Vec<&Record>>::new();
         for record in &records.all {
             by_identity.entry((record.client, record.server, record.client_isn)).or_default().push(record);
         }
         self.connections.iter().map(move |truth| match by_identity.get(&truth.id).map(Vec::as_slice) {
-            Some(&[record]) if record.partial_reasons.is_empty() => (truth, Some(record)),
+            Some(&[record]) if record.partial_scope() != Some(PartialScope::OwnTaps) => (truth, Some(record)),
             _ => (truth, None),
         })
     }
 
-    /// Every count of each direction. None is reported where it is null, or has no whole record.
+    /// Every count of each direction. None is reported where it is null, or has no usable record.
     pub fn verdicts(&self, records: &Records) -> Vec<Verdict> {
         let mut verdicts = Vec::new();
         for (truth, record) in self.matches(records) {

@@ -16,4 +16,4 @@ mod table;
 pub mod variants;
 
 pub use feeds::Feed;
-pub use records::Records;
+pub use records::{Program, Records};

@@ -7,7 +7,7 @@ use clap::{Parser, Subcommand};
 use crosstap_accuracy::lab::{self, Measure, Scenario, Score};
 use crosstap_accuracy::public::{self, FlowTotals};
 use crosstap_accuracy::variants::{Change, Variant};
-use crosstap_accuracy::{Records, gate, peers};
+use crosstap_accuracy::{Program, Records, gate, peers};
 
 const OFFSETS_MS: [i64; 7] = [0, -2, 2, -25, 25, -250, 250];
 
@@ -50,6 +50,9 @@ enum Command {
         /// A build to judge; can be repeated
         #[arg(long, required = true)]
         program: Vec<PathBuf>,
+        /// Give --complete to the builds to judge, so that they mark no record `unwatched`
+        #[arg(long)]
+        complete: bool,
     },
     /// The public captures beside tshark's classification
     Public,
@@ -73,12 +76,14 @@ fn main() -> Result<()> {
             Ok(())
         }
         Command::Variants { each } => variants(&Scenario::all(&folder("lab")?)?, *each),
-        Command::Gate { more, only, seed, baseline, program } => {
+        Command::Gate { more, only, seed, baseline, program, complete } => {
             let mut scenarios = Scenario::all(&folder("lab")?)?;
             for captures in more {
                 scenarios.extend(Scenario::all(&captures.join("lab"))?);
             }
-            let programs = [std::slice::from_ref(baseline), program].concat();
+            let mut programs = vec![Program { path: baseline.clone(), is_complete: false }];
+            programs
+                .extend(program.iter().map(|path| Program { path: path.clone(), is_complete: *complete }));
             let rows = gate::run(scenarios, only, *seed, &programs)?;
             print_header("case", &[&["counts spoiled; mended"], &gate::COLUMNS[..]].concat());
             rows.iter().for_each(|row| println!("{row}"));
@@ -159,7 +164,7 @@ fn join(cells: &[impl ToString]) -> String {
 }
 
 const COLUMNS: [&str; 16] = [
-    "whole connections",
+    "usable connections",
     "packets",
     "bytes",
     "retransmissions",

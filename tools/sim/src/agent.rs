@@ -79,6 +79,7 @@ impl World<'_> {
             feed: if live { self.rng.random() } else { self.feeds[tap] },
             live,
             shards: layout.shards,
+            span: None,
             step_us: layout.step_us,
         };
         let nodes = (0..self.scenario.nodes)

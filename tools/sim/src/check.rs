@@ -263,6 +263,8 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
                 names_a_healthy_tap || !early.has_cause(record, world.capture_time_us(*arrived_us), of_key())
             }
             PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
+            // No simulated tap reads a capture.
+            PartialReason::Unwatched => true,
             // Alone, these are compared with the reference.
             PartialReason::Overflow | PartialReason::Ambiguous => false,
         };

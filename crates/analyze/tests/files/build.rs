@@ -1,13 +1,14 @@
 //! Small captures, and their records.
 
 use std::cell::Cell;
+use std::collections::HashSet;
 use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
 use crosstap_inputs::Options;
-use crosstap_record::{PartialScope, Record};
+use crosstap_record::{PartialReason, PartialScope, Record};
 use crosstap_traffic::{Block, Traffic};
 use tempfile::TempDir;
 
@@ -174,6 +175,17 @@ impl PcapNg {
             words(&[interface, (time_us >> 32) as u32, time_us as u32, 0x0008_0005, dropped, 0, 0]),
         );
     }
+
+    /// The statistics that end a capture: when it began and ended, and how many frames it received.
+    pub fn summary(&mut self, interface: u32, times_us: [i64; 2], received: usize) {
+        let [start, end] = times_us.map(|us| [(us >> 32) as u32, us as u32]);
+        let options = [
+            [0x0008_0002, start[0], start[1]],
+            [0x0008_0003, end[0], end[1]],
+            [0x0008_0004, received as u32, 0],
+        ];
+        self.block(5, words(&[&[interface, end[0], end[1]], options.as_flattened(), &[0]].concat()));
+    }
 }
 
 pub struct Folder {
@@ -217,6 +229,7 @@ impl Folder {
         path
     }
 
+    /// `arguments` are paths in the folder, and may begin with `--complete`.
     #[track_caller]
     pub fn run(&self, arguments: &str) -> Run {
         self.try_run(arguments).unwrap()
@@ -237,12 +250,13 @@ impl Folder {
             Some((name, path)) => format!("{name}={}", inside(path)),
             None => inside(word),
         };
-        let arguments: Vec<_> = arguments.split(' ').map(argument).collect();
+        let paths = arguments.strip_prefix("--complete ");
+        let arguments: Vec<_> = paths.unwrap_or(arguments).split(' ').map(argument).collect();
         let inputs = crosstap_inputs::open(
             &arguments,
             Options { max_skew_us: RULES.max_skew_us, threads: 2, memory_bytes },
         )?;
-        let taps = open_taps(inputs, RULES)?;
+        let taps = open_taps(inputs.with_complete(paths.is_some()), RULES)?;
         let offsets_us = taps.iter().map(Tap::clock_correction_us).collect();
         let settings = Settings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
         let mut records = Vec::new();
@@ -257,8 +271,15 @@ impl Folder {
 }
 
 impl Run {
+    /// For each record, whether it has a gap or reports leave it out. Any short capture has records that are merely
+    /// `unwatched`, so those do not count.
     pub fn partial(&self) -> Vec<bool> {
         self.records.iter().map(has_doubtful_counts).collect()
+    }
+
+    /// For each record, whether it is partial in that sense, or `unwatched`.
+    pub fn marked(&self) -> Vec<bool> {
+        self.records.iter().map(is_marked).collect()
     }
 
     /// What a small error in a corrected clock must not change.
@@ -273,20 +294,30 @@ impl Run {
         ]
     }
 
-    /// Every record that is not partial is one of `whole`'s, and there are some of each kind.
+    /// Every record that is not marked is one of `whole`'s, and there are some of those. Some other is marked that is not
+    /// so in `whole`.
     #[track_caller]
     pub fn assert_right_or_partial(&self, whole: &Run) {
-        let (partial, right): (Vec<_>, Vec<_>) = self.records.iter().partition(|r| has_doubtful_counts(r));
-        assert!(!right.is_empty() && !partial.is_empty(), "{} right, {} partial", right.len(), partial.len());
+        let (marked, right): (Vec<_>, Vec<_>) = self.records.iter().partition(|record| is_marked(record));
+        assert!(!right.is_empty(), "all {} are partial", marked.len());
+        assert!(marked.iter().any(|record| !whole.records.contains(record)), "none is partial anew");
+        let whole = HashSet::<_>::from_iter(whole.records.iter().map(without_marks));
         for record in right {
-            let bare = Record { partial_reasons: Default::default(), ..record.clone() };
-            assert!(whole.records.contains(&bare), "{record:?}");
+            assert!(whole.contains(&without_marks(record)), "{record:?}");
         }
     }
 }
 
+pub fn without_marks(record: &Record) -> Record {
+    Record { partial_reasons: Default::default(), missing_taps: Default::default(), ..record.clone() }
+}
+
 /// These captures are shorter than a handshake's back-off, so all that follows a gap in them has `after_gap`.
 fn has_doubtful_counts(record: &Record) -> bool {
-    record.partial_scope().is_some_and(|scope| scope != PartialScope::Origin)
-        || !record.missing_taps.is_empty()
+    record.partial_scope() == Some(PartialScope::OwnTaps)
+        || record.partial_reasons.contains(PartialReason::TapGap)
+}
+
+fn is_marked(record: &Record) -> bool {
+    has_doubtful_counts(record) || !record.missing_taps.is_empty()
 }

@@ -403,7 +403,8 @@ fn a_retransmission_whose_original_lies_beyond_a_large_taps_sample_is_no_step() 
         [shifted(&answers[1..2], 3 * SECOND), during(&answers, 106..999)],
     );
     a.sort_by_key(|frame| frame.time_us);
-    let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&requests)), ("c", pcap(&c.concat()))]).run("a b c");
+    let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&requests)), ("c", pcap(&c.concat()))])
+        .run("--complete a b c");
     assert!(!run.records.iter().any(|record| record.missing_taps.contains(&1)));
 }
 

@@ -22,25 +22,25 @@ fn a_busy_tap_that_starts_late_or_ends_early_is_missing_meanwhile() {
 }
 
 #[test]
-fn the_end_of_a_long_capture_shows_whether_it_was_cut_off() {
+fn the_end_of_a_long_capture_is_marked_and_no_gap() {
     let mut frames: Vec<_> = (0..8).flat_map(|at| download(40_000 + at, at.into(), 7000, 500)).collect();
     frames.sort_by_key(|frame| frame.time_us);
     let other = download(50_000, 0, 100, 100_000);
     assert!(!two_taps(&frames, &other).partial().contains(&true));
-    assert!(!two_taps(&frames[..frames.len() - 500], &other).partial().contains(&false));
+    assert!(!two_taps(&frames[..frames.len() - 500], &other).marked().contains(&false));
 }
 
 #[test]
-fn answers_to_packets_that_no_tap_shows_prove_a_late_start_or_an_early_end() {
+fn a_late_start_or_an_early_end_on_either_side_marks_a_lone_connection() {
     let (a, b) = split(&download(40_000, 0, 100, 100_000));
     for seconds in [4..99, 0..4] {
-        assert_eq!(two_taps(&a, &during(&b, seconds.clone())).partial(), [true]);
-        assert_eq!(two_taps(&during(&a, seconds), &b).partial(), [true]);
+        assert_eq!(two_taps(&a, &during(&b, seconds.clone())).marked(), [true]);
+        assert_eq!(two_taps(&during(&a, seconds), &b).marked(), [true]);
     }
 }
 
 #[test]
-fn a_quiet_tap_is_not_missing() {
+fn a_quiet_tap_has_no_gap() {
     let (long, short) = (download(40_000, 0, 100, 100_000), download(40_001, 4 * SECOND, 500, 1000));
     assert_eq!(two_taps(&long, &short).partial(), [false; 2]);
     assert_eq!(two_taps(&long, &[]).partial(), [false]);
@@ -55,37 +55,30 @@ fn a_route_change_is_no_gap() {
 
 /// Tap b carries some of a download's segments, and c the others. The captures end before the close, and lack the segment that
 /// is acknowledged last. A later SYN shows that c has not stopped.
-fn rerouted_over_b(segments: std::ops::Range<usize>) -> Run {
-    let (acks, mut data) = split(&download(40_000, 0, 100, 100_000));
-    data.truncate(90);
-    let moved = Vec::from_iter(data.drain(segments));
-    data.push(download(40_001, 9_100_000, 0, 0).remove(0));
-    Folder::of(&[("a", pcap(&acks[..92])), ("b", pcap(&moved)), ("c", pcap(&data))]).run("a b c")
+#[test]
+fn a_segment_that_is_missed_after_a_route_change_may_have_passed_the_old_tap() {
+    for segments in [0..40, 20..60] {
+        let (acks, mut data) = split(&download(40_000, 0, 100, 100_000));
+        data.truncate(90);
+        let moved = Vec::from_iter(data.drain(segments));
+        data.push(download(40_001, 9_100_000, 0, 0).remove(0));
+        let folder = Folder::of(&[("a", pcap(&acks[..92])), ("b", pcap(&moved)), ("c", pcap(&data))]);
+        assert_eq!(folder.run("a b c").partial(), [true, false]);
+        assert_eq!(folder.run("--complete a b c").marked(), [false; 2]);
+    }
 }
 
 #[test]
-fn a_route_change_is_no_gap_though_the_new_tap_misses_a_last_segment() {
-    assert_eq!(rerouted_over_b(0..40).partial(), [false; 2]);
-}
-
-#[test]
-fn a_route_that_returns_is_no_gap_though_its_tap_misses_a_last_segment() {
-    assert_eq!(rerouted_over_b(20..60).partial(), [false; 2], "the detour's tap is called missing");
-}
-
-#[test]
-fn a_detour_of_many_connections_is_no_gap_but_a_sprayed_tap_that_stops_is() {
+fn a_detour_of_many_connections_is_no_gap_and_a_sprayed_tap_that_stops_marks_them() {
     let (acks, data) = split(&downloads(30, 1000, 450));
     for (moved, other) in [(&acks, &data), (&data, &acks)] {
-        let partial = |b: &[Frame], c: &[Frame]| {
-            Folder::of(&[("a", pcap(&during(other, 0..8))), ("b", pcap(b)), ("c", pcap(c))])
-                .run("a b c")
-                .partial()
+        let run = |b: &[Frame], c: &[Frame]| {
+            Folder::of(&[("a", pcap(&during(other, 0..8))), ("b", pcap(b)), ("c", pcap(c))]).run("a b c")
         };
         let around = [during(moved, 0..2), during(moved, 5..8)].concat();
-        assert_eq!(partial(&during(moved, 2..5), &around), [false; 30]);
+        assert_eq!(run(&during(moved, 2..5), &around).partial(), [false; 30]);
         let half = |half| Vec::from_iter(moved.iter().filter(|frame| frame.data[19] % 2 == half).cloned());
-        assert_eq!(partial(&during(&half(0), 0..5), &during(&half(1), 0..8)), [true; 30]);
+        assert_eq!(run(&during(&half(0), 0..5), &during(&half(1), 0..8)).marked(), [true; 30]);
     }
 }
 
@@ -104,7 +97,7 @@ fn a_tap_in_series_that_starts_late_is_no_detour_or_new_route() {
         let mut behind = shifted(&during(&acks, 3..99), 2_000);
         behind.iter_mut().for_each(|frame| frame.data[22] -= 1);
         let run = Folder::of(&[("a", pcap(&acks)), ("b", pcap(&behind)), ("c", pcap(&data))]).run("a b c");
-        assert!(!run.partial().contains(&false), "{segments} segments");
+        assert!(!run.marked().contains(&false), "{segments} segments");
     }
 }
 
@@ -245,7 +238,7 @@ fn small_compressed_files_read_like_plain_ones_and_a_cut_one_is_a_fault() {
     let (early, cut) = (during(&taps[1], 0..5), gzip(&taps[1])[..30_000].to_vec());
     let folder = Folder::of(&[("a", gzip(&taps[0])), ("b", gzip(&early)), ("c", cut)]);
     let run = folder.run("a b");
-    assert!(run.partial().contains(&true) && run.records == two_taps(&taps[0], &early).records);
+    assert!(run.marked().contains(&true) && run.records == two_taps(&taps[0], &early).records);
     let faults = folder.run("a c").faults;
     assert!(faults.len() == 1 && faults[0].contains("truncated"), "{faults:?}");
 }
@@ -396,7 +389,7 @@ fn frames_that_the_capturing_host_may_have_sent_do_not_end_a_dark_mirrors_gap() 
         with_frames(&lldp).assert_right_or_partial(&whole);
         with_frames(&router_solicitation).assert_right_or_partial(&whole);
         let drained = with_frames(&ospf_hello).records;
-        assert_eq!(drained.iter().find(|record| !record.missing_taps.is_empty()), None);
+        assert_eq!(drained.iter().find(|record| record.partial_reasons.names_gaps()), None);
     }
 }
 

@@ -7,5 +7,6 @@ mod gaps;
 mod grouping;
 mod pipes;
 mod rotations;
+mod spans;
 mod unnoticed;
 mod unreadable;

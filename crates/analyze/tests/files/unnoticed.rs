@@ -7,13 +7,12 @@ fn two_taps(a: &[Frame], b: &[Frame]) -> Run {
 }
 
 fn has_whole_wrong_record(run: &Run, right: &Run) -> bool {
-    run.records.iter().any(|record| record.partial_scope().is_none() && !right.records.contains(record))
+    let right = Vec::from_iter(right.records.iter().map(without_marks));
+    run.records.iter().any(|record| record.partial_scope().is_none() && !right.contains(record))
 }
 
-/// It cannot be known: see journal/bugs/ends-among-short-connections.md.
 #[test]
-#[should_panic(expected = "a record is whole without the tap")]
-fn a_late_start_or_early_end_of_a_tap_in_series_with_a_small_share_is_a_gap() {
+fn a_late_start_or_early_end_of_a_tap_in_series_with_a_small_share_is_unwatched() {
     let one = |at: u16| download(20_000 + at, i64::from(at) * SECOND, 1, 1000);
     let a = Vec::from_iter((0..100).flat_map(one));
     let b = shifted(&Vec::from_iter((5..100).step_by(10).flat_map(one)), 1000);

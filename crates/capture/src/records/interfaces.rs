@@ -34,6 +34,15 @@ pub(crate) enum When {
     Between { from_us: Option<u64>, to_us: Option<u64> },
 }
 
+/// What an interface's statistics say of its whole capture.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stated {
+    pub start_us: Option<u64>,
+    pub end_us: Option<u64>,
+    /// How many frames were captured and not dropped. Zero if they do not say.
+    pub frames: u64,
+}
+
 /// Numbers interfaces from zero, in the order in which the stream describes them.
 #[derive(Default)]
 pub(crate) struct InterfaceTable {
@@ -48,6 +57,7 @@ struct KnownInterface {
     nth: u32,
     /// What records have reported that no statistics have included yet.
     dropped_before_records: u64,
+    stated: Stated,
 }
 
 impl InterfaceTable {
@@ -79,9 +89,24 @@ impl InterfaceTable {
             return Err(Other::Damaged("it has more than 65536 interfaces"));
         }
         let number = self.all.len() as u32;
-        self.all.push(KnownInterface { name: key.0.clone(), nth, dropped_before_records: 0 });
+        self.all.push(KnownInterface {
+            name: key.0.clone(),
+            nth,
+            dropped_before_records: 0,
+            stated: Stated::default(),
+        });
         self.numbers.insert(key, number);
         Ok(number)
+    }
+
+    pub fn stated(&self, interface: u32) -> Stated {
+        self.all[interface as usize].stated
+    }
+
+    /// Keeps the first start time, and the latest of the rest.
+    pub(super) fn state(&mut self, interface: u32, latest: Stated) {
+        let stated = &mut self.all[interface as usize].stated;
+        *stated = Stated { start_us: stated.start_us.or(latest.start_us), ..latest };
     }
 
     #[cold]

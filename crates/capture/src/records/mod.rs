@@ -13,7 +13,7 @@ use std::io::{self, Read};
 
 pub(crate) use self::buffered::Buffered;
 pub use self::interfaces::{DropListener, DropReport};
-pub(crate) use self::interfaces::{Drops, InterfaceTable, When};
+pub(crate) use self::interfaces::{Drops, InterfaceTable, Stated, When};
 use self::pcap::{Dialect, Pcap};
 use self::pcapng::Section;
 use self::snoop::Snoop;

@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use super::{ByteOrder, InterfaceTable, Other, Record, When, pcap};
+use super::{ByteOrder, InterfaceTable, Other, Record, Stated, When, pcap};
 use crate::timeline::MAX_TIME_US;
 
 pub const INTERFACE_DESCRIPTION: u32 = 1;
@@ -194,22 +194,29 @@ impl Section {
     fn read_statistics(&mut self, block: &[u8], interfaces: &mut InterfaceTable) -> Option<()> {
         const START_TIME: u16 = 2;
         const END_TIME: u16 = 3;
+        const RECEIVED: u16 = 4;
         const DROPPED_BY_INTERFACE: u16 = 5;
+        const ACCEPTED: u16 = 6;
         const DROPPED_BY_SYSTEM: u16 = 7;
+        const DELIVERED: u16 = 8;
 
         let order = self.order;
         let (header, bytes) = block.split_first_chunk::<20>()?;
         let interface = self.interfaces.get_mut(order.u32(header, 8) as usize)?;
         let time_us = |bytes: &[u8]| interface.time_us(ticks(order, bytes, 0)).filter(|&time_us| time_us > 0);
-        let (mut from_us, mut to_us) = (interface.statistics_us, time_us(&header[12..]));
+        let (mut start_us, mut to_us, mut received) = (None, time_us(&header[12..]), None::<u64>);
         let (mut totals, mut frames, mut has_counters) = (interface.dropped, 0u64, false);
         for (code, value) in options(order, bytes).map_while(Result::ok) {
             let Ok(value) = <[u8; 8]>::try_from(value) else { continue };
             match code {
-                START_TIME => from_us = from_us.or(time_us(&value)),
+                START_TIME => start_us = time_us(&value),
                 END_TIME => to_us = to_us.max(time_us(&value)),
                 // Some writers give all ones for a counter that they do not have.
-                DROPPED_BY_INTERFACE | DROPPED_BY_SYSTEM if value != [0xff; 8] => {
+                _ if value == [0xff; 8] => {}
+                RECEIVED | ACCEPTED | DELIVERED => {
+                    received = Some(order.u64(value).min(received.unwrap_or(u64::MAX)));
+                }
+                DROPPED_BY_INTERFACE | DROPPED_BY_SYSTEM => {
                     let (total, now) =
                         (&mut totals[usize::from(code == DROPPED_BY_SYSTEM)], order.u64(value));
                     // A counter that went down has started again.
@@ -219,7 +226,10 @@ impl Section {
                 _ => {}
             }
         }
+        let kept = totals.into_iter().fold(received.unwrap_or(0), u64::saturating_sub);
+        interfaces.state(interface.number, Stated { start_us, end_us: to_us, frames: kept });
         if has_counters {
+            let from_us = interface.statistics_us.or(start_us);
             (interface.dropped, interface.statistics_us) = (totals, to_us.or(from_us));
             interfaces.dropped_in_statistics(interface.number, frames, When::Between { from_us, to_us });
         }

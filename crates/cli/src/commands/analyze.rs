@@ -17,6 +17,7 @@ use humantime::{format_duration, parse_duration};
 
 use crate::arguments::{Timeouts, TunnelEnds};
 use crate::counters::{MAX_TAPS_LISTED, describe_reading};
+use crate::unwatched::{self, Complete};
 use crate::{agents, output, process};
 
 #[derive(clap::Args)]
@@ -45,6 +46,8 @@ pub struct Args {
     #[command(flatten)]
     tunnel_ends: TunnelEnds,
     #[command(flatten)]
+    complete: Complete,
+    #[command(flatten)]
     timeouts: Timeouts,
     /// How far two taps' clocks may differ [default: 250ms]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
@@ -71,7 +74,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     let (threads, memory_bytes) = (settings.usable_threads(), settings.memory_bytes as u64);
     let inputs = agents::open_inputs(&args.files, max_skew, threads, memory_bytes, Arc::clone(&stop_pipes))?;
-    let taps = open_taps(inputs, settings.rules)?;
+    let taps = open_taps(inputs.with_complete(args.complete.is_stated), settings.rules)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
     analysis.on_progress(progress_printer());
@@ -161,6 +164,9 @@ fn print_counters(outcome: &Outcome, out: Option<&str>) {
     match out {
         Some(address) => eprintln!("{records} written to {address}"),
         None => eprintln!("{records}"),
+    }
+    if outcome.unwatched > 0 {
+        eprintln!("{} of them are partial as `unwatched`: {}", outcome.unwatched, unwatched::EXPLANATION);
     }
     if outcome.evicted > 0 {
         eprintln!(

@@ -17,6 +17,7 @@ use crosstap_traffic::Profile;
 
 use crate::agents::{self, AgentArgs};
 use crate::arguments::{LocalMemory, Timeouts};
+use crate::unwatched::{self, Complete};
 use crate::{counters, output, process};
 
 const ROWS_SHOWN: usize = 8;
@@ -39,6 +40,8 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 3)]
     nodes: usize,
     #[command(flatten)]
+    complete: Complete,
+    #[command(flatten)]
     memory: LocalMemory,
     #[command(flatten)]
     timeouts: Timeouts,
@@ -49,12 +52,19 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let (files, mut recordings) = if args.files.is_empty() {
         (None, agents::generate(&args.generate))
     } else {
-        (Some(agents::open_captures(&args.files, &Config::default())?), Vec::new())
+        (
+            Some(
+                agents::open_captures(&args.files, &Config::default())?
+                    .with_complete(args.complete.is_stated),
+            ),
+            Vec::new(),
+        )
     };
     let taps = match &files {
         Some(files) => agents::entries(files)?,
         None => recordings.iter().map(|(tap, _)| tap.clone()).collect(),
     };
+    let may_be_unwatched = files.is_some() && taps.len() > 1 && !args.complete.is_stated;
     let settings = Config { shards: DEFAULT_SHARDS, taps, ..args.timeouts.config() };
     let dir = match args.dir {
         Some(dir) => dir,
@@ -96,6 +106,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         totals.partial_records,
         began.elapsed().as_secs_f64()
     );
+    if may_be_unwatched && totals.partial_records > 0 {
+        println!("Records are partial as `unwatched` if {}.", unwatched::EXPLANATION);
+    }
     if totals.evicted_records > 0 {
         println!("{} were evicted for want of memory; raise --memory.", totals.evicted_records);
     }

@@ -12,6 +12,7 @@ use humantime::parse_duration;
 
 use crate::agents::{self, AgentArgs};
 use crate::arguments::{ConfigFile, TunnelEnds};
+use crate::unwatched::Complete;
 use crate::{counters, process};
 
 #[derive(clap::Args)]
@@ -46,6 +47,8 @@ pub struct Args {
     #[command(flatten)]
     tunnel_ends: TunnelEnds,
     #[command(flatten)]
+    complete: Complete,
+    #[command(flatten)]
     agent: AgentArgs,
 }
 
@@ -57,7 +60,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             agents::generate(&profile.starting_at(crosstap_agent::wall_us())?)
         }
         Some(profile) => agents::generate(profile),
-        None => agents::record(agents::open_captures(&args.files, &config)?, &config)?,
+        None => {
+            let files = agents::open_captures(&args.files, &config)?;
+            agents::record(files.with_complete(args.complete.is_stated), &config)?
+        }
     };
     let taps = args.sources(recordings)?;
     crate::declare_taps::declare_replayed(&config, &taps)?;

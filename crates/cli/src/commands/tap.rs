@@ -14,6 +14,7 @@ use crosstap_traffic::{Profile, Traffic};
 
 use crate::agents::{self, AgentArgs};
 use crate::arguments::{ConfigFile, TunnelEnds};
+use crate::unwatched::Complete;
 use crate::{counters, process};
 
 const REREAD_INTERVAL: Duration = Duration::from_secs(2);
@@ -63,6 +64,8 @@ pub struct Args {
     #[command(flatten)]
     tunnel_ends: TunnelEnds,
     #[command(flatten)]
+    complete: Complete,
+    #[command(flatten)]
     agent: AgentArgs,
 }
 
@@ -73,7 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         (Some(profile), _) => args.generated(&config, profile)?,
         (None, [name]) => {
             check_known(&config, name)?;
-            vec![(name.clone(), args.captured(&config, name)?)]
+            vec![(name.clone(), args.captured(&config, name)?.with_complete(args.complete.is_stated))]
         }
         (None, _) => bail!("--name is given more than once, which only --generate allows"),
     };

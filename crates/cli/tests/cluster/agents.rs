@@ -96,7 +96,7 @@ fn a_recording_takes_over_from_one_that_was_killed_after_it_had_read_to_its_end(
 fn a_further_recording_of_one_tap_alone_is_partial_and_does_not_hang() {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
     two_files(&rig, "seed=1");
-    succeed(&mut rig.command("replay a.pcap b.pcap"));
+    succeed(&mut rig.command("replay --complete a.pcap b.pcap"));
     rig.cluster.wait_until_finished().unwrap();
     let earlier = read(&rig.sink(), &mut Labels::default()).len();
     succeed(&mut rig.command("admin set --max-lag 5s"));
@@ -149,7 +149,7 @@ fn an_idle_links_empty_captures_take_part_in_one_run_after_another() {
         succeed(&mut rig.command(&idle));
     }
     let records = read(&rig.sink(), &mut Labels::default());
-    assert!(!records.is_empty() && records.iter().all(|record| record.missing_taps.is_empty()));
+    assert!(!records.is_empty() && !records.iter().any(|record| record.partial_reasons.names_gaps()));
 }
 
 /// Feeds both taps, then an empty file of `b`, and then `a`'s next hour. Counts that hour's records: the partial
@@ -158,7 +158,7 @@ fn records_after_an_empty_capture_between_two_runs() -> (usize, usize) {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
     let [a, _] = two_files(&rig, "seed=1,pps=400");
     fs::write(rig.dir.path().join("empty.pcap"), &fs::read(a).unwrap()[..PCAP_HEADER_BYTES]).unwrap();
-    succeed(&mut rig.command("replay a.pcap b.pcap"));
+    succeed(&mut rig.command("replay --complete a.pcap b.pcap"));
     rig.cluster.wait_until_finished().unwrap();
     let earlier = read(&rig.sink(), &mut Labels::default());
     assert!(earlier.iter().all(|record| record.missing_taps.is_empty()));
@@ -168,7 +168,7 @@ fn records_after_an_empty_capture_between_two_runs() -> (usize, usize) {
     succeed(&mut rig.command("tap --name a --read a.pcap"));
     rig.cluster.wait_until_finished().unwrap();
     let records = read(&rig.sink(), &mut Labels::default());
-    let partial = records.iter().filter(|record| !record.missing_taps.is_empty()).count();
+    let partial = records.iter().filter(|record| record.partial_reasons.names_gaps()).count();
     assert!(records.len() > earlier.len());
     (partial, records.len() - earlier.len())
 }
@@ -187,10 +187,9 @@ fn an_empty_capture_that_is_fed_first_counts_for_its_run() {
     assert_eq!(partial, 0, "records are partial though the link was idle");
 }
 
-/// An open bug: see journal/bugs/refused-start-of-a-recording.md.
+/// The first run has moved the cluster's time to the end of its last batch, and older traffic is refused.
 #[test]
-#[should_panic(expected = "packets were refused")]
-fn a_recording_that_follows_on_from_a_finished_one_is_counted_in_full() {
+fn a_recording_that_follows_on_within_a_finished_batch_has_those_packets_spooled_and_a_gap() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     let [a, _] = two_files(&rig, "seed=1");
     let bytes = fs::read(a).unwrap();
@@ -203,7 +202,41 @@ fn a_recording_that_follows_on_from_a_finished_one_is_counted_in_full() {
     fs::write(rig.dir.path().join("2.pcap"), [&bytes[..PCAP_HEADER_BYTES], later].concat()).unwrap();
     assert_eq!(printed_counter(&succeed(&mut rig.command("tap --name a --read 1.pcap")), "refused"), 0);
     rig.cluster.wait_until_finished().unwrap();
-    succeed(&mut rig.command("tap --name a --read 2.pcap"));
+    let first_run = read(&rig.sink(), &mut Labels::default());
+    assert!(first_run.iter().all(|record| record.partial_reasons.is_empty()));
+
+    let time_us = |at: usize| word(at) as u64 * 1_000_000 + word(at + 4) as u64;
+    let batch_end_us = (time_us(last) + 1).next_multiple_of(rig.cluster.config.batch.as_micros() as u64);
+    let refused = frames.take_while(|&at| time_us(at) < batch_end_us).count() as u64;
+    let counters =
+        fail_with(&mut rig.command("tap --name a --read 2.pcap --spool spool"), "packets were refused");
+    rig.cluster.wait_until_finished().unwrap();
+    let mut records = read(&rig.sink(), &mut Labels::default());
+    records.retain(|record| !first_run.contains(record));
+    let counted = printed_counter(&counters, "read") - refused;
+    assert!(refused > 0 && counted > 0);
+    assert_eq!(["refused", "counted"].map(|word| printed_counter(&counters, word)), [refused, counted]);
+    assert_eq!(sightings(&records), counted);
+
+    let (analysis, analysed) = analyse(&rig, "spool");
+    analysis.succeeds();
+    let spooled = read(&analysed, &mut Labels::default());
+    assert_eq!(sightings(&spooled), refused);
+    assert!(spooled.iter().all(|record| record.last_seen_us < batch_end_us));
+
+    // Each record that a refused packet could have belonged to names the gap.
+    let ends = |record: &Record| BTreeSet::from([record.client, record.server]);
+    records.retain(|record| {
+        record.first_seen_us < batch_end_us + IDLE_TIMEOUT.as_micros() as u64
+            && spooled.iter().any(|lost| ends(lost) == ends(record))
+    });
+    assert!(!records.is_empty());
+    for record in records {
+        assert!(
+            record.partial_reasons.contains(PartialReason::TapGap) && record.missing_taps[..] == [0],
+            "{record:?}"
+        );
+    }
 }
 
 #[test]
@@ -225,7 +258,7 @@ fn a_truncated_file_is_counted_and_reported_and_an_empty_one_holds_nobody_up() {
 fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled() {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
     two_files(&rig, "seed=3");
-    let counters = succeed(&mut rig.command("replay a.pcap b.pcap --outage a=1s+500ms"));
+    let counters = succeed(&mut rig.command("replay --complete a.pcap b.pcap --outage a=1s+500ms"));
     rig.cluster.wait_until_finished().unwrap();
     let records = read(&rig.sink(), &mut Labels::default());
     assert!(

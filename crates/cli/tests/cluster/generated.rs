@@ -20,13 +20,17 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 static TRAFFIC: LazyLock<Traffic> = LazyLock::new(|| Traffic::new(&PROFILE.parse().unwrap()));
 
-/// What `analyze` makes of the traffic as `gen` writes it.
+/// What `analyze` makes of the traffic as `gen` writes it. Generated taps cover the whole run.
 static ANALYSED: LazyLock<PathBuf> = LazyLock::new(|| {
     let (files, sink) =
         (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_TARGET_TMPDIR")).join("analysed"));
     _ = std::fs::remove_dir_all(&sink);
     succeed(crosstap(&format!("gen {PROFILE} --out")).arg(files.path()));
-    succeed(crosstap("analyze --threads 2 --idle-timeout 4s --out").arg(&sink).args(captures(files.path())));
+    succeed(
+        crosstap("analyze --complete --threads 2 --idle-timeout 4s --out")
+            .arg(&sink)
+            .args(captures(files.path())),
+    );
     sink
 });
 

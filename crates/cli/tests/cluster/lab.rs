@@ -14,7 +14,7 @@ fn lab() -> Option<PathBuf> {
 fn the_demo_exports_exactly_the_true_connections_and_duckdb_reads_them() {
     let (Some(lab), Some(duckdb)) = (lab(), DuckDb::find()) else { return };
     let (scenario, dir) = (lab.join("asymmetric-clean"), tempfile::tempdir().unwrap());
-    let text = succeed(crosstap("demo --dir").arg(dir.path()).args(captures(&scenario)));
+    let text = succeed(crosstap("demo --complete --dir").arg(dir.path()).args(captures(&scenario)));
     assert!(text.contains("Started 3 node processes") && text.contains("\n240 connections"), "{text}");
     let direction = |d: &str| {
         format!(

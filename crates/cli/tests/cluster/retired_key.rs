@@ -42,6 +42,7 @@ fn hello(rig: &Rig) -> ToNode {
         live: true,
         shards: config.shards,
         step_us: config.batch.as_micros() as u64,
+        span: None,
     })
 }
 

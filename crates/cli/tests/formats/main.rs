@@ -237,8 +237,11 @@ fn carry_on(samples: &Samples, max_lag_us: u64) -> Table {
     let start =
         |name| Job::start(&mut samples.command(&format!("node --name {name} --memory 256MiB --workers 2")));
     let _nodes = ["n1", "n2", "n3"].map(start);
-    let feed =
-        |name| Job::start(&mut samples.command(&format!("tap --name {name} --read captures/{name}.pcap.gz")));
+    let feed = |name| {
+        Job::start(
+            &mut samples.command(&format!("tap --complete --name {name} --read captures/{name}.pcap.gz")),
+        )
+    };
     for tap in ["a", "b", "c", "d"].map(feed) {
         tap.succeeds();
     }

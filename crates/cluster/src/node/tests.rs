@@ -74,7 +74,7 @@ fn due(node: &mut Node) -> Due {
 #[test]
 fn a_welcome_says_how_new_its_list_of_nodes_is() {
     let mut node = start(ClusterState { version: 77, ..ClusterState::sample(&[0]) });
-    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
     let opened = Input::TapOpened { link: 0, name: "t".into() };
     for input in [opened, Input::FromTap { link: 0, message: ToNode::Hello(hello) }, Input::Tick] {
         node.handle(SteadyTime::ZERO, input);

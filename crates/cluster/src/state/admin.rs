@@ -187,6 +187,7 @@ impl ClusterState {
                     feed: None,
                     incarnation: 0,
                     fenced: Vec::new(),
+                    span: None,
                 }),
             }
         }

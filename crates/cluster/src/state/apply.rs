@@ -185,7 +185,8 @@ impl ClusterState {
 
     fn change_tap(&mut self, id: TapId, seen_version: u64, change: TapChange) {
         let tap = &self.taps[usize::from(id)];
-        if tap.changed_version > seen_version {
+        // A span follows a `Join` that has just changed the tap, and names its feed.
+        if tap.changed_version > seen_version && !matches!(change, TapChange::Cover { .. }) {
             return;
         }
         match change {
@@ -213,6 +214,11 @@ impl ClusterState {
                     let until_us = tap.from_us.max(self.highest_position_us());
                     let tap = self.changed_tap_mut(id);
                     (tap.until_us, tap.broken, tap.missing_from_us) = (Some(until_us), true, None);
+                }
+            }
+            TapChange::Cover { feed, span } => {
+                if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
+                    self.tap_mut(id).span = Some(span);
                 }
             }
             TapChange::GiveUp { before_us } => {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::FeedEnd;
+use crosstap_slice::CaptureSpan;
 use serde::{Deserialize, Serialize};
 
 use super::{Delta, OutboxFile, ShardFailure};
@@ -111,4 +112,7 @@ pub enum TapChange {
     Join { feed: u64, live: bool, is_vacant: bool },
     /// A run goes on without a tap that it [expects](super::Tap::is_expected), which is missing until it is fed.
     Skip,
+    /// A feed that has not ended is a capture of this span. It goes in one command with the feed's `Join`, after it, and
+    /// with its `Finish`, before it. So no shard has a capture's packets without its start, or passes its end unawares.
+    Cover { feed: u64, span: CaptureSpan },
 }

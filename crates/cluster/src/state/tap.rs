@@ -1,6 +1,7 @@
 //! A tap in the cluster state: the capture time in which shards wait for it, and the feed that sends its batches.
 
 use crosstap_protocol::admin::TapSpec;
+use crosstap_slice::CaptureSpan;
 use serde::{Deserialize, Serialize};
 
 use crate::settings::Layout;
@@ -24,7 +25,7 @@ pub struct Tap {
     pub recovered_from_us: u64,
     /// Whether its input broke off, so that it counts as missing after `until_us`.
     pub broken: bool,
-    /// Its capture was stopped while its link was busy. From this time on it counts as missing, for as long
+    /// Its capture ended within a gap. From this time on it counts as missing, for as long
     /// as a recorded tap goes on that ran beside it. Also see [`is_expected`](Tap::is_expected).
     pub missing_from_us: Option<u64>,
     pub retired: bool,
@@ -34,6 +35,8 @@ pub struct Tap {
     pub incarnation: u32,
     /// The ids of its latest predecessors, which may not come back.
     pub fenced: Vec<u64>,
+    /// The time that its feed covers, if that is a capture.
+    pub span: Option<CaptureSpan>,
 }
 
 /// One stream of batches. Agents that send the very same batches, as from one file, share a feed.
@@ -56,6 +59,7 @@ impl Tap {
     }
 
     pub(super) fn fence_feed(&mut self) {
+        self.span = None;
         self.fenced.extend(self.feed.take().map(|old| old.id));
         if self.fenced.len() > FENCED_FEEDS_KEPT {
             self.fenced.remove(0);

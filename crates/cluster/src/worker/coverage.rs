@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crosstap_conntrack::Stop;
 use crosstap_packet::TapId;
 use serde::{Deserialize, Serialize};
 
@@ -141,13 +140,7 @@ impl Coverage {
     }
 
     /// Goes on to `to_us`, with or without each tap, and names every gap on the way.
-    pub fn pass(
-        &mut self,
-        taps: &[Tap],
-        to_us: u64,
-        max_skew_us: u64,
-        mut on_gap: impl FnMut(TapId, Range<u64>),
-    ) {
+    pub fn pass(&mut self, taps: &[Tap], to_us: u64, mut on_gap: impl FnMut(TapId, Range<u64>)) {
         let span = std::mem::replace(&mut self.passed_us, to_us)..to_us;
         // A connection that is open when a tap comes or goes has only some of that tap's packets.
         for (id, tap) in (0..).zip(taps) {
@@ -180,8 +173,7 @@ impl Coverage {
         for (tap, received_us) in self.received_us.iter_mut().enumerate().filter(|(_, r)| **r < to_us) {
             let missed = std::mem::replace(received_us, to_us)..to_us;
             self.ack_states[tap].uncounted.insert(missed.clone());
-            let stop = stop_of(tap as TapId, &taps[tap]);
-            let gap = stop.and_then(|stop| after_early_end(taps, stop, max_skew_us, &missed));
+            let gap = after_early_end(taps, &taps[tap], &missed);
             early_ends.extend(gap.map(|gap| (tap as TapId, gap)));
             // A broken feed's gap starts a microsecond early, so that it overlaps the open connections even
             // if no other feed goes on.
@@ -243,13 +235,9 @@ fn joins_others(taps: &[Tap], tap: &Tap) -> bool {
     runs(tap) && taps.iter().any(|other| other.from_us < tap.from_us && runs(other))
 }
 
-pub fn stop_of(id: TapId, tap: &Tap) -> Option<Stop> {
-    Some(Stop { tap: id, until_us: tap.until_us?, missing_from_us: tap.missing_from_us? })
-}
-
-/// The part of `span` in which a tap is missing because its capture was stopped before others.
-fn after_early_end(taps: &[Tap], stop: Stop, max_skew_us: u64, span: &Range<u64>) -> Option<Range<u64>> {
-    let (missing_from_us, until_us) = (stop.gap_from_us(max_skew_us), stop.until_us);
+/// The part of `span` in which a tap is missing because its capture ended within a gap, and others go on.
+fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<u64>) -> Option<Range<u64>> {
+    let (missing_from_us, until_us) = (tap.missing_from_us?, tap.until_us?);
     let ran_beside = |other: &&Tap| other.from_us < until_us && other.feed.is_some_and(|feed| !feed.live);
     let others_until_us =
         taps.iter().filter(ran_beside).map(|other| other.until_us.unwrap_or(u64::MAX)).max()?;
@@ -263,7 +251,7 @@ mod tests {
     use crosstap_timing::SECOND;
 
     #[test]
-    fn a_capture_that_ends_early_is_missing_while_a_recording_beside_it_goes_on() {
+    fn a_capture_that_ends_within_a_gap_is_missing_while_a_recording_beside_it_goes_on() {
         let gaps = |from_us, until_us, live| {
             let tap = |from_us, until_us, live| Tap {
                 from_us,
@@ -275,7 +263,7 @@ mod tests {
             let mut coverage = Coverage::new(vec![AckState::default(); 2], 0);
             coverage.receive(0, 1, 0..SECOND, &Gaps::default());
             let mut gaps = Vec::new();
-            coverage.pass(&[early, tap(from_us, until_us, live)], 9 * SECOND, 0, |tap, gap| {
+            coverage.pass(&[early, tap(from_us, until_us, live)], 9 * SECOND, |tap, gap| {
                 gaps.extend((tap == 0).then_some((gap.start / SECOND, gap.end / SECOND)));
             });
             gaps
@@ -287,25 +275,6 @@ mod tests {
         assert_eq!(gaps(0, None, true), [], "a live tap");
     }
 
-    #[test]
-    fn the_gap_begins_once_the_stop_is_evident_and_clocks_cannot_explain_it() {
-        // It ends at 10 s.
-        for (missing_from_s, max_skew_s, from_s) in
-            [(10, 0, 10), (11, 0, 11), (15, 0, 14), (14, 2, 14), (15, 2, 14)]
-        {
-            let feed = Some(Feed { id: 1, live: false, took_over: false });
-            let other = Tap { feed, ..declared(0, None) };
-            let (until_us, missing_from_us) = (Some(10 * SECOND), Some(missing_from_s * SECOND));
-            let taps = [Tap { until_us, missing_from_us, ..other.clone() }, other];
-            let (mut coverage, mut starts_us) = (Coverage::new(vec![AckState::default(); 2], 0), Vec::new());
-            coverage.receive(0, 1, 0..10 * SECOND, &Gaps::default());
-            coverage.pass(&taps, 20 * SECOND, max_skew_s * SECOND, |tap, gap| {
-                starts_us.extend((tap == 0).then_some(gap.start));
-            });
-            assert_eq!(starts_us, [from_s * SECOND]);
-        }
-    }
-
     fn declared(from_us: u64, until_us: Option<u64>) -> Tap {
         Tap { from_us, until_us, retired: until_us.is_some(), ..ClusterState::sample(&[0]).taps[0].clone() }
     }
@@ -314,7 +283,7 @@ mod tests {
     fn gaps_in(coverage: &mut Coverage, taps: &[Tap], span: Range<u64>) -> Vec<(TapId, u64)> {
         let mut gaps = Vec::new();
         for second in span {
-            coverage.pass(taps, (second + 1) * SECOND, 0, |tap, gap| gaps.push((tap, gap.end / SECOND)));
+            coverage.pass(taps, (second + 1) * SECOND, |tap, gap| gaps.push((tap, gap.end / SECOND)));
         }
         gaps.dedup();
         gaps
@@ -393,7 +362,7 @@ mod tests {
         let mut coverage = Coverage::new(vec![AckState::default()], 0);
         coverage.receive(0, 1, 0..SECOND, &Gaps::default());
         let mut gaps = Vec::new();
-        coverage.pass(&[tap], SECOND, 0, |tap, gap| gaps.push((tap, gap)));
+        coverage.pass(&[tap], SECOND, |tap, gap| gaps.push((tap, gap)));
         assert_eq!(gaps, [(0, SECOND - 1..SECOND + 1)]);
     }
 }

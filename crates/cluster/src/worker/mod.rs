@@ -6,6 +6,7 @@ mod io;
 mod ownership;
 mod ration;
 mod shard;
+mod spans;
 mod table_budget;
 #[cfg(test)]
 mod tests;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 pub use counters::WorkCounters;
 pub use coverage::AckState;
-use crosstap_conntrack::{Schedule, Scratch};
+use crosstap_conntrack::{CaptureSpans, Schedule, Scratch};
 use crosstap_export::layout::minute_of;
 use crosstap_export::{Exporter, Labels};
 
@@ -55,6 +56,8 @@ pub struct Worker {
     tables: TableBudget,
     boot_nonce: u64,
     taps: Arc<Vec<Tap>>,
+    /// Follows from `taps`.
+    spans: CaptureSpans,
     labels: Arc<Labels>,
     shards: BTreeMap<ShardId, Box<Shard>>,
     /// Shards that can work, by position, so that the oldest goes first.
@@ -94,6 +97,7 @@ impl Worker {
             tables: TableBudget::new(usize::MAX, []),
             boot_nonce: 0,
             taps: Arc::default(),
+            spans: CaptureSpans::default(),
             exporter: Exporter::new(labels.clone()),
             labels,
             shards: BTreeMap::new(),
@@ -220,6 +224,7 @@ impl Worker {
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
         self.delta_bytes = self.delta_bytes.saturating_sub(shard.tracker.delta_bytes_estimate());
         shard.tracker.set_budget(self.tables.of(id));
+        shard.tracker.set_spans(&self.spans);
         shard.work(&self.taps, &mut self.scratch, &mut self.exporter, &mut self.counters, observe);
         self.tables.settle(id, shard.tracker.memory_bytes());
         self.delta_bytes += shard.tracker.delta_bytes_estimate();
@@ -298,6 +303,7 @@ impl Worker {
         if !Arc::ptr_eq(&labels, &self.labels) {
             self.exporter.set_labels(labels.clone());
         }
+        self.spans = spans::of_present_run(&taps);
         (self.taps, self.labels) = (taps, labels);
         self.ready.clear();
         for (&id, shard) in &mut self.shards {

@@ -21,7 +21,6 @@ use self::network::{Network, Offset};
 use self::pair::{Comparison, Delays};
 pub use self::recheck::Recheck;
 pub use self::steps::{StepFinder, Steps};
-use crate::coverage::margin_us;
 use crate::early::{self, Attempt, Early, EarlyReader};
 use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
 use crate::sample::{SAMPLE_FRAMES, Sample};
@@ -44,13 +43,13 @@ const MAX_SIGHTINGS: usize = 1 << 13;
 /// No sample thins out so few frames, each of which has up to five sightings.
 const FIRST_FRAMES: u64 = MIN_SIGHTINGS as u64 / 5;
 
-/// Sets the offset of each tap that needs one, and returns the samples that it took, and what `reader` made of them.
+/// Sets the offset of each tap that needs one, and returns what `reader` made of each.
 pub fn align<R: EarlyReader>(
     taps: &mut [CapturedTap],
     tolerance_us: i64,
     memory_bytes: u64,
     reader: &R,
-) -> (Vec<Sample>, Vec<Early<R::Output>>) {
+) -> Vec<Early<R::Output>> {
     let max_sightings = (SIGHTINGS / taps.len()).clamp(MIN_SIGHTINGS, MAX_SIGHTINGS);
     let has_room = early::has_room(taps, memory_bytes);
     let first_look = |tap: &CapturedTap| {
@@ -107,7 +106,12 @@ pub fn align<R: EarlyReader>(
             recheck::prepare(taps, &samples, wholes, offsets, tolerance_us);
         }
     }
-    (samples, early)
+    early
+}
+
+/// Round trips and clocks explain a shorter difference between two taps.
+fn margin_us(tolerance_us: u64) -> u64 {
+    tolerance_us.max(1_000_000)
 }
 
 fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {

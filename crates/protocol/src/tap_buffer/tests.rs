@@ -13,7 +13,7 @@ use crosstap_timing::{SECOND, SteadyTime};
 #[test]
 fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
     const STEPS: u64 = 2000;
-    let hello = Hello { feed: 1, live: false, shards: 1, step_us: SECOND };
+    let hello = Hello { feed: 1, live: false, shards: 1, step_us: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     for step in 0..STEPS {
@@ -56,7 +56,7 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
 #[test]
 fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb_s() {
     let seconds = |capacity, max_lags_s: &[u64]| {
-        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node], capacity);
         buffer.handle_connected(0);
@@ -85,7 +85,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
 
 #[test]
 fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
-    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: "n".into() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     buffer.handle_connected(0);
@@ -122,7 +122,7 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
 #[test]
 fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
     let parts_of_messages = |slice_kib: usize| {
-        let hello = Hello { feed: 1, live: false, shards: 32, step_us: SECOND };
+        let hello = Hello { feed: 1, live: false, shards: 32, step_us: SECOND, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
         let bytes = Bytes::from(vec![0; slice_kib << 10]);
@@ -157,7 +157,7 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
 
 /// A tap with one shard and steps of a second, which knows two nodes.
 fn tap(live: bool) -> TapBuffer {
-    let hello = Hello { feed: 1, live, shards: 1, step_us: SECOND };
+    let hello = Hello { feed: 1, live, shards: 1, step_us: SECOND, span: None };
     let nodes = ["a", "b"].map(|name| NodeAddress { name: name.into(), address: name.into() });
     TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30))
 }
@@ -383,7 +383,7 @@ fn a_slow_or_stalled_cluster_does_not_show_as_lag() {
 #[test]
 fn the_step_that_a_node_waits_for_is_sent_only_as_far_as_its_credit_reaches() {
     const MIB: usize = 1 << 20;
-    let hello = Hello { feed: 1, live: true, shards: 64, step_us: SECOND };
+    let hello = Hello { feed: 1, live: true, shards: 64, step_us: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     let bytes = Bytes::from(vec![0; MIB]);
@@ -410,7 +410,7 @@ fn the_step_that_a_node_waits_for_is_sent_only_as_far_as_its_credit_reaches() {
 
 /// A tap with one step of `shards` slices of 64 KiB, and a link to a node.
 fn tap_with_a_step(shards: u16) -> TapBuffer {
-    let hello = Hello { feed: 1, live: true, shards, step_us: SECOND };
+    let hello = Hello { feed: 1, live: true, shards, step_us: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     let bytes = Bytes::from(vec![0; 64 << 10]);
@@ -527,7 +527,7 @@ fn a_narrow_link_shows_as_lag_though_it_carries_a_window_promptly() {
 /// A node could otherwise commit records before it knows that their tap was stalled.
 #[test]
 fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_batches() {
-    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     let at = |second| SteadyTime::from_micros(second * SECOND);
@@ -613,7 +613,7 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
 #[test]
 fn a_node_that_returns_long_after_most_have_answered_does_not_bring_back_old_darkness() {
     for (answered, late_s, is_heeded) in [(2, 3, true), (1, 60, true), (2, 60, false)] {
-        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND };
+        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
         let nodes = ["a", "b", "c"].map(|name| NodeAddress { name: name.into(), address: name.into() });
         let buffer = &mut TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30));
         buffer.first_frame_us = u64::MAX;

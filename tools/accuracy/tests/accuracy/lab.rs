@@ -2,9 +2,9 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use crosstap_accuracy::Records;
-use crosstap_accuracy::lab::{Scenario, Score};
+use crosstap_accuracy::lab::{IDLE_TIMEOUT, Scenario, Score};
 use crosstap_accuracy::variants::{Change, Variant};
-use crosstap_record::{Direction, Handshake, Record};
+use crosstap_record::{Direction, Handshake, PartialScope, Record};
 use crosstap_testkit::captures;
 
 fn scenario(name: &str) -> Option<Scenario> {
@@ -20,8 +20,20 @@ fn every_scenario_meets_its_truth() {
     let Some(captures) = captures() else { return };
     let mut sum = Score::default();
     for scenario in Scenario::all(&captures.join("lab")).unwrap() {
-        let score = scenario.score(&scenario.analyze().unwrap());
+        let complete = Records::from_complete_files(&scenario.files, IDLE_TIMEOUT).unwrap();
+        assert!(complete.all.iter().all(|record| record.partial_reasons.is_empty()), "{}", scenario.name);
+        let score = scenario.score(&complete);
         assert_eq!(score.faults(), [""; 0], "{}: {score:#?}", scenario.name);
+        // By default the records differ only in their marks, and reports leave out none that has all its bytes.
+        let mut marked = scenario.analyze().unwrap();
+        for record in &mut marked.all {
+            assert!(
+                record.partial_scope() != Some(PartialScope::OwnTaps) || record.lacks_bytes(),
+                "{record:?}"
+            );
+            record.partial_reasons = Default::default();
+        }
+        assert_eq!(format!("{:?}", scenario.score(&marked)), format!("{score:?}"));
         sum.add(&score);
     }
     assert!(sum.counts.retransmissions.error * 50 < sum.counts.retransmissions.truth, "{sum:#?}");

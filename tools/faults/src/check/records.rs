@@ -179,6 +179,8 @@ impl Judge<'_> {
                 PartialReason::Evicted | PartialReason::AfterEviction => {
                     (Check::Evictions, excuses.memory_short)
                 }
+                // No tap here reads a capture.
+                PartialReason::Unwatched => (Check::PartialHasCause, false),
                 // These come from the packets themselves, so it takes missing packets to change them.
                 PartialReason::Overflow | PartialReason::Ambiguous => (
                     Check::PartialHasCause,

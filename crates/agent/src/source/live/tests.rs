@@ -36,7 +36,7 @@ impl Tap {
         let (sharding, step_us, max_skew_us) = (Sharding::new([0; 16], 1), 2 * SECOND, 250 * MILLISECOND);
         let slicing =
             Slicing { sharding, step_us, room: StepRoom::DEFAULT, max_skew_us, max_lag_us: 24 * SECOND };
-        let hello = Hello { feed: 1, live: true, shards: 1, step_us };
+        let hello = Hello { feed: 1, live: true, shards: 1, step_us, span: None };
         let node = NodeAddress { name: "n1".into(), address: String::new() };
         let buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
         let history = NamedTempFile::new().unwrap();

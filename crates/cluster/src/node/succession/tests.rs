@@ -41,7 +41,11 @@ impl Case {
     fn with_links(links: &[LinkId]) -> Case {
         let agents = [2, 4].map(|feed| {
             let nodes = vec![NodeAddress { name: "a".into(), address: "a".into() }];
-            TapBuffer::new(Hello { feed, live: false, shards: 1, step_us: SECOND }, nodes, Capacity::fixed(1))
+            TapBuffer::new(
+                Hello { feed, live: false, shards: 1, step_us: SECOND, span: None },
+                nodes,
+                Capacity::fixed(1),
+            )
         });
         let mut case = Case { node: start_node(SteadyTime::ZERO), agents, is_heard: [false; 2] };
         links.iter().for_each(|&link| case.connect(link));

@@ -118,6 +118,7 @@ impl Tap {
             feed: self.feed,
             incarnation: self.incarnation,
             fenced: self.fenced.clone(),
+            span: None,
         }
     }
 }

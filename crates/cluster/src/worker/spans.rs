@@ -1,0 +1,24 @@
+//! Which captures make up the present run, and so may leave each other's records `unwatched`.
+
+use crosstap_conntrack::CaptureSpans;
+use crosstap_slice::CaptureSpan;
+
+use crate::state::Tap;
+
+/// A live link goes on for good, so beside one no capture's span counts.
+pub fn of_present_run(taps: &[Tap]) -> CaptureSpans {
+    if taps.iter().all(|tap| tap.span.is_none()) {
+        return CaptureSpans::default();
+    }
+    let begins_run = |from_us: &u64| {
+        !taps
+            .iter()
+            .any(|tap| tap.from_us < *from_us && tap.until_us.is_none_or(|until_us| until_us > *from_us))
+    };
+    let began_us = taps.iter().map(|tap| tap.from_us).filter(begins_run).max().unwrap_or(0);
+    let fed = (0..).zip(taps).filter(|(_, tap)| tap.from_us >= began_us).filter_map(|(id, tap)| {
+        let span = tap.span.or((!tap.feed?.live).then(|| CaptureSpan::complete(0)));
+        Some(span.map(|span| (id, span)))
+    });
+    fed.collect::<Option<_>>().unwrap_or_default()
+}

@@ -1,0 +1,105 @@
+//! Decides which records are `unwatched`: those that may lack packets because one capture had not begun, or had ended,
+//! while another ran.
+//!
+//! Captures that begin or end within the clocks' tolerance of each other may have done so together. A run is always cut
+//! somewhere, so then only the records with a packet that near are in doubt.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crosstap_packet::TapId;
+use crosstap_record::Path;
+use crosstap_slice::CaptureSpan;
+
+/// The spans of all the taps of one run. It is cheap to clone.
+#[derive(Clone, Default)]
+pub struct CaptureSpans(Option<Arc<Run>>);
+
+struct Run {
+    by_tap: Vec<(TapId, Range<u64>)>,
+    /// The time that all taps cover.
+    common_us: Range<u64>,
+    /// The first frame of any tap.
+    first_us: u64,
+}
+
+impl FromIterator<(TapId, CaptureSpan)> for CaptureSpans {
+    fn from_iter<I: IntoIterator<Item = (TapId, CaptureSpan)>>(spans: I) -> CaptureSpans {
+        let mut run = Run { by_tap: Vec::new(), common_us: 0..u64::MAX, first_us: u64::MAX };
+        for (tap, CaptureSpan { from_us, until_us, first_us }) in spans {
+            run.by_tap.push((tap, from_us..until_us));
+            run.common_us = run.common_us.start.max(from_us)..run.common_us.end.min(until_us);
+            run.first_us = run.first_us.min(first_us);
+        }
+        // A lone capture is the whole run.
+        let can_mark = run.by_tap.len() > 1 && run.common_us != (0..u64::MAX);
+        CaptureSpans(can_mark.then(|| Arc::new(run)))
+    }
+}
+
+/// The times that matter of one record.
+#[derive(Clone)]
+pub(crate) struct Exposure {
+    /// Its first and last packet.
+    seen_us: (u64, u64),
+    /// When a packet could have belonged to it.
+    window: Range<u64>,
+}
+
+impl Exposure {
+    #[inline]
+    pub fn new(path: Path, seen_us: (u64, u64), window: Range<u64>) -> Exposure {
+        // Nothing dates the direction that a one-way record lacks.
+        let seen_us = if path == Path::OneWay { (window.start, window.end) } else { seen_us };
+        Exposure { seen_us, window }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Unwatched {
+    pub spans: CaptureSpans,
+    /// How far two taps' clocks may differ.
+    pub tolerance_us: u64,
+    /// Set while the end of the run closes the records that are still open.
+    pub is_finishing: bool,
+}
+
+impl Unwatched {
+    #[inline]
+    pub fn touches(&self, record: impl FnOnce() -> Exposure) -> bool {
+        self.spans.0.as_deref().is_some_and(|run| self.exceeds(run, &run.common_us, &record()))
+    }
+
+    /// The taps that may have missed packets of a record.
+    pub fn taps<'a>(&'a self, record: &'a Exposure) -> impl Iterator<Item = TapId> + 'a {
+        self.spans.0.iter().flat_map(move |run| {
+            run.by_tap.iter().filter(move |(_, span)| self.exceeds(run, span, record)).map(|&(tap, _)| tap)
+        })
+    }
+
+    /// When the last capture began, if it did so too late for clocks to explain.
+    #[inline]
+    pub fn late_start_us(&self) -> Option<u64> {
+        let run = self.spans.0.as_deref()?;
+        self.is_late(run, &run.common_us).then_some(run.common_us.start)
+    }
+
+    #[inline]
+    fn is_late(&self, run: &Run, span: &Range<u64>) -> bool {
+        span.start > run.first_us.saturating_add(self.tolerance_us)
+    }
+
+    #[inline]
+    fn exceeds(&self, run: &Run, span: &Range<u64>, record: &Exposure) -> bool {
+        let (Exposure { seen_us: (first_us, last_us), window }, tolerance_us) = (record, self.tolerance_us);
+        let is_near_start =
+            span.start > 0 && window.start.max(*first_us) < span.start.saturating_add(tolerance_us);
+        let is_before_start = window.start < span.start && self.is_late(run, span);
+        // A capture's end is sure to be known only once the analysis has passed it. Heeding it sooner would make the
+        // records depend on how far ahead the files were read.
+        let knows_end = self.is_finishing || window.end > span.end;
+        let is_near_end = knows_end && last_us.saturating_add(tolerance_us) >= span.end;
+        let is_after_end = window.end > span.end.saturating_add(tolerance_us);
+        is_near_start || is_before_start || is_near_end || is_after_end
+    }
+}
