@@ -51,6 +51,9 @@ impl Ends {
         let random = &mut arrival.random;
         let server_v4 = |server: u32| 0xc612_0000 | (server.wrapping_mul(40_503) & 0x1_ffff);
         match arrival.kind {
+            Kind::Spoofed if mix.settings.burst_on_one_key => {
+                Ends::v4(0x2000_0001, server_v4(1), [0x8000, 443])
+            }
             Kind::Spoofed => {
                 let client = 0x2000_0000 | (random.bits() as u32 & 0xff) << 21 | host;
                 Ends::v4(client, server_v4(random.between(1, 5) as u32), [port, 443])

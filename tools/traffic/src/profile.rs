@@ -18,7 +18,7 @@ const SILENT_SIGHTINGS: f64 = 40.0;
 /// Each preset is these settings, then its own.
 const DEFAULTS: &str = "seed=1,taps=140,pps=1M,packets=300,data=9%,duration=60s,start=2026-01-01T00:00:00Z,\
     steady=60%,skew=1,ipv6=35%,loss=1%,pair-loss=4%,reorder=0.3%,reuse=10%,keepalive=15s,clock-skew=0s,addresses=carrier,\
-    syns=mixed,burst=0,burst-at=30s,burst-for=60s,burst-answered=0%,elephant=0,silent=0,silence=5m";
+    syns=mixed,burst=0,burst-at=30s,burst-for=60s,burst-answered=0%,burst-keys=many,elephant=0,silent=0,silence=5m";
 
 const PRESETS: &[(&str, &str)] = &[
     ("demo", "pps=100k,packets=60,established=2k,duration=30s"),
@@ -67,6 +67,7 @@ pub(crate) struct Settings {
     pub burst_at: Duration,
     pub burst_for: Duration,
     pub burst_answered: f64,
+    pub burst_on_one_key: bool,
     pub elephant_bps: f64,
     pub silent: f64,
     pub silence: Duration,
@@ -202,6 +203,8 @@ impl Settings {
             "burst-at" => self.burst_at = span(value, "0s", DAY)?,
             "burst-for" => self.burst_for = span(value, "1ms", DAY)?,
             "burst-answered" => self.burst_answered = share(value, 100.0)?,
+            "burst-keys" if matches!(value, "many" | "one") => self.burst_on_one_key = value == "one",
+            "burst-keys" => return Err("many or one".into()),
             "silent" => self.silent = number(value, 0.0, 1e7)?,
             "silence" => self.silence = span(value, "2s", "30m")?,
             "elephant" if value == "0" => self.elephant_bps = 0.0,

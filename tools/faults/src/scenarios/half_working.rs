@@ -71,10 +71,24 @@ fn heal(rig: &Rig) -> anyhow::Result<()> {
 /// Waits for the faulty node to be given work again, and says whether it was fenced. Fails if another was.
 fn fenced_by_the_end(rig: &mut Rig, faulty: &str) -> anyhow::Result<bool> {
     await_return(rig, faulty)?;
-    let logs: String = rig.nodes().iter().map(|node| rig.process(node).output()).collect();
-    let named = logs.split("fencing node ").skip(1).filter_map(|rest| rest.split_once(':'));
-    let mut fenced: BTreeSet<_> = named.map(|(node, _)| node).collect();
+    let mut fenced = fenced_nodes(rig);
     let was_fenced = fenced.remove(faulty);
     ensure!(fenced.is_empty(), "healthy nodes were fenced: {fenced:?}");
     Ok(was_fenced)
+}
+
+/// The traffic floods one key, and so one thread of one node.
+pub fn flood(rig: &mut Rig) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    rig.fault("flood one pair of ports")?;
+    rig.at(FAULT_AT + 40);
+    let fenced = fenced_nodes(rig);
+    ensure!(fenced.is_empty(), "healthy nodes were fenced: {fenced:?}");
+    Ok(())
+}
+
+fn fenced_nodes(rig: &mut Rig) -> BTreeSet<String> {
+    let logs: String = rig.nodes().iter().map(|node| rig.process(node).output()).collect();
+    let named = logs.split("fencing node ").skip(1).filter_map(|rest| rest.split_once(':'));
+    named.map(|(node, _)| node.to_owned()).collect()
 }

@@ -46,6 +46,7 @@ const SILENCES: Setup = Setup { traffic: ",silent=100,silence=50s", ..LONG };
 /// The budget leaves the tables about 15 MiB.
 const SYN_BURST: Setup =
     Setup { nodes: 3, memory: "82MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
+const ONE_KEY_FLOOD: Setup = Setup { traffic: ",burst=2M,burst-at=22s,burst-for=8s,burst-keys=one", ..USUAL };
 
 pub struct Scenario {
     pub name: &'static str,
@@ -120,6 +121,7 @@ pub const ALL: &[Scenario] = &[
     scenario("rolling-restart", USUAL, nodes::rolling_restart),
     scenario("join-drain-retire", USUAL, nodes::join_drain_retire),
     scenario("retire-leader", USUAL, |rig| nodes::drain_and_retire(rig, Leader)),
+    scenario("one-key-flood", ONE_KEY_FLOOD, half_working::flood),
     scenario("evict-and-kill", SYN_BURST, nodes::evict_and_kill),
     scenario("cut-owner", ISOLATED, |rig| partitions::cut(rig, Follower, Cut::Everything)),
     scenario("cut-leader", ISOLATED, |rig| partitions::cut(rig, Leader, Cut::Everything)),
