@@ -48,8 +48,8 @@ The same cured a count of 802 late records, where none was, in the `hostile` run
 They could not hear when the batches of the first had been sealed, and dated them by the least lag. With only those faults, on three real nodes and once each, 0.5.0 counted 293 and the fix none.
 The test is `nodes_that_restart_in_a_second_stall_know_the_deadlines_of_the_first`, which fails without the stored batch.
 
-**Still open.** One batch is kept, so of two waits within an idle timeout the lesser can still err towards late, at a node that has restarted and does not hear that tap.
-`a_restart_after_two_waits_moves_the_deadline_of_neither` is expected to fail. No fix was tried: it needs a list in the delta, and docs/promises.md allows this error.
+**Two waits.** At first only the batch with the longest wait was kept, so after a restart the lesser of two waits within an idle timeout erred towards late.
+Envelope 4 lists every held batch, which removes the choice. The test is `a_restart_after_two_waits_moves_the_deadline_of_neither`.
 
 **Tests.** In `node/lag/tests.rs`, `a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes` and those around it. In the simulator, `a_deadline_runs_while_a_capturing_tap_is_cut_off`
 and `a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline`. Random seeds now hold the count to the batch's end through cuts too. They date nothing before the last of the first agents has started, since no watermark passes before that (seed 5,000,014).

@@ -265,7 +265,7 @@ tests:
         eval_time: 2m
         exp_alerts:
           - exp_labels: {job: crosstap, severity: critical}
-            exp_annotations: {summary: "A panic has stopped a shard, which refuses its packets. See crosstap status."}
+            exp_annotations: {summary: "A panic or a hang has stopped a shard, which refuses its packets. See crosstap status."}
       - alertname: CrosstapShardStopped
         eval_time: 3m
 

@@ -53,7 +53,7 @@ groups:
         expr: max by (job) (crosstap_cluster_stopped_shards) > 0
         labels: {severity: critical}
         annotations:
-          summary: A panic has stopped a shard, which refuses its packets. See crosstap status.
+          summary: A panic or a hang has stopped a shard, which refuses its packets. See crosstap status.
 
       - alert: CrosstapTimeAhead
         expr: max by (job) (crosstap_cluster_time_ahead_seconds) > 0

@@ -23,7 +23,7 @@ pub fn spawn(index: usize, mut worker: Worker, node: Handle) -> io::Result<mpsc:
         loop {
             match jobs.try_recv() {
                 Ok(job) => handle(&mut worker, job),
-                Err(TryRecvError::Empty) if worker.work() => {}
+                Err(TryRecvError::Empty) if work(&mut worker, index, &node) => {}
                 Err(_) => match jobs.recv() {
                     Ok(job) => handle(&mut worker, job),
                     Err(_) => return,
@@ -38,6 +38,14 @@ pub fn spawn(index: usize, mut worker: Worker, node: Handle) -> io::Result<mpsc:
         }
     })?;
     Ok(sender)
+}
+
+fn work(worker: &mut Worker, index: usize, node: &Handle) -> bool {
+    let Some(step) = worker.next_large_step() else { return worker.work() };
+    node.input(Input::LargeStep { worker: index, step: Some(step) });
+    let has_worked = worker.work();
+    node.input(Input::LargeStep { worker: index, step: None });
+    has_worked
 }
 
 fn handle(worker: &mut Worker, job: Job) {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ObjectId, ShardId};
-use crate::messages::{Load, SpoolState, TapCounters};
+use crate::messages::{Load, LongStep, SpoolState, TapCounters};
 use crosstap_timing::SECOND;
 
 /// The cluster as one node sees it.
@@ -76,7 +76,7 @@ impl Status {
             outbox_wait_us,
         } = self.outcomes;
         let counts = nonzero([
-            (self.stopped_shards.len() as u64, "shards stopped by a panic"),
+            (self.stopped_shards.len() as u64, "shards stopped by a panic or a hang"),
             (self.time_ahead_us.unwrap_or(0) / SECOND, "seconds by which the cluster's time is ahead"),
             (self.overdue_records, "records overdue in the outbox"),
             (self.count_taps(|tap| tap.state == TapState::Missing), "taps missing"),
@@ -168,6 +168,8 @@ pub struct NodeStatus {
     pub load: Option<Load>,
     /// How far its clock is ahead of most others, if that is beyond `max-skew` either way. Known like `load`.
     pub clock_error_us: Option<i64>,
+    /// Known like `load`.
+    pub long_step: Option<LongStep>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

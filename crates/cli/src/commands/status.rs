@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use crosstap_net::AdminClient;
 use crosstap_protocol::clock::describe_time_ahead;
+use crosstap_protocol::messages::LongStep;
 use crosstap_protocol::status::{
     Membership, NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus,
 };
@@ -132,6 +133,15 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
              Bring back a node that is down, or see `crosstap admin abandon`.",
             status.unreadable_shards.len(),
             status.unreadable_files.len()
+        )?;
+    }
+    for node in &status.nodes {
+        let Some(LongStep { shard, packets, key, taken_us, hangs, .. }) = &node.long_step else { continue };
+        let (label, name, taken_s) =
+            (if *hangs { "HANGS" } else { "busy" }, &node.name, taken_us / 1_000_000);
+        writeln!(
+            out,
+            "{label:<11}{name} has been on one batch of shard {shard} for {taken_s} s: {packets} packets, the most between {key}"
         )?;
     }
     print_stopped(out, &status.stopped_shards)

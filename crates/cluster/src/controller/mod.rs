@@ -2,6 +2,7 @@
 //!
 //! Every voter collects all nodes' reports, so a new leader can act as soon as it is elected.
 
+mod hung_shards;
 mod leadership;
 mod load_shedding;
 mod moves;
@@ -15,6 +16,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use hung_shards::HungShards;
 pub use leadership::StepDown;
 use leadership::{HEARD_US, Leadership};
 use load_shedding::LoadShedding;
@@ -55,6 +57,8 @@ pub struct Controller {
     /// The time in which a node's symptoms may come of the latest takeover.
     cool_down: Range<SteadyTime>,
     progress: Progress,
+    hung_shards: HungShards,
+    next_stop: SteadyTime,
     load_shedding: LoadShedding,
     tap_monitor: TapMonitor,
 }
@@ -77,6 +81,8 @@ impl Controller {
             moves: Moves::default(),
             cool_down: SteadyTime::ZERO..SteadyTime::ZERO,
             progress: Progress::default(),
+            hung_shards: HungShards::default(),
+            next_stop: SteadyTime::ZERO,
         }
     }
 
@@ -87,6 +93,9 @@ impl Controller {
     }
 
     pub fn handle_report(&mut self, from: NodeId, report: Report, now: SteadyTime) {
+        if let Some(step) = report.long_step.as_ref().filter(|step| step.hangs) {
+            self.hung_shards.handle_hang(from, step);
+        }
         self.nodes.entry(from).or_default().handle_report(report, self.leading_since, now);
     }
 
@@ -118,6 +127,7 @@ impl Controller {
                 monitor.follow(member.epoch, counts[node.index()] > 0, now);
             }
         }
+        let stop = self.hung_shards.review(cluster);
         let hears_quorum = self.hears_quorum(now);
         if leading {
             self.leadership.handle_hearing(hears_quorum, now);
@@ -145,6 +155,10 @@ impl Controller {
         let findings = self.tap_monitor.review(cluster, &reports, timeout_us, now);
         let TapFindings { give_ups, cut_off, excuses } = findings;
         let mut commands = Vec::new();
+        if let Some(stop) = stop.filter(|_| now >= self.next_stop) {
+            self.next_stop = now + RETRY_US;
+            commands.push(stop);
+        }
         if !give_ups.is_empty() && now >= self.next_give_up {
             self.next_give_up = now + HEARTBEAT_US;
             commands.push(Command::Taps { seen_version: cluster.version, changes: give_ups });
@@ -282,9 +296,11 @@ impl Controller {
                     && report.is_some_and(|report| !booted || report.shards != counts[index]),
                 // One that comes back from a partition still reports the commit that was cut short.
                 // And what a commit took before this term was spent waiting for a leader.
-                slow: stuck.contains(&node)
-                    || (booted
-                        && report.is_some_and(|report| report.commit_age_us.min(leading_for_us) > stall_us)),
+                slow: !report.is_some_and(|report| report.is_working)
+                    && (stuck.contains(&node)
+                        || (booted
+                            && report
+                                .is_some_and(|report| report.commit_age_us.min(leading_for_us) > stall_us))),
             };
             let diagnosis = monitor.diagnose(symptoms, now);
             health[index] = diagnosis.health;

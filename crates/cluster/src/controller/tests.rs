@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::copy_rule::tests::cluster;
-use crosstap_protocol::messages::LagReport;
+use crosstap_protocol::messages::{LagReport, LongStep};
 use crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US;
 
 /// What a leader does in 30 s, in a cluster of five nodes with a shard each. Nothing that it asks for takes effect.
@@ -72,6 +72,51 @@ fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
     assert_eq!(fenced([1, 1, 1, 1, 7]), [4].into());
     assert_eq!(fenced([4, 4, 5, 6, 7]), [].into());
     assert_eq!(fenced([4, 4, 5, 6, 29]), [4].into());
+}
+
+#[test]
+fn a_node_is_not_fenced_while_a_large_batch_holds_its_commit_up() {
+    for (works_s, fenced) in [(30, [].into()), (20, [(4, 20)].into())] {
+        let outcome = play(5, |now_us, node, cluster, report| {
+            if node.0 == 4 {
+                (report.commit_age_us, report.is_working) = (now_us, now_us < works_s * SECOND);
+            } else {
+                commit(cluster, node, now_us);
+            }
+            true
+        });
+        assert_eq!(outcome.fenced, fenced);
+    }
+}
+
+#[test]
+fn a_shard_is_stopped_once_one_batch_has_hung_two_nodes() {
+    let reason = |hangs: &[(u16, u64)]| {
+        let (mut cluster, mut controller) = (ClusterState::sample(&[0, 0]), Controller::new(&tuning()));
+        controller.voters = vec![NodeId(0)];
+        for (second, &(node, start_us)) in (0..).zip(hangs.iter().chain(&[(0, 0); 2])) {
+            let (now, key) = (SteadyTime::from_micros(second * SECOND), "a and b".into());
+            let long_step =
+                LongStep { shard: ShardId(1), start_us, packets: 9, key, taken_us: 0, hangs: node > 0 };
+            controller.handle_report(
+                NodeId(node),
+                Report { long_step: Some(long_step.into()), ..Report::default() },
+                now,
+            );
+            controller.handle_report(NodeId(0), Report::default(), now);
+            let commands = controller.tick(&cluster, true, now);
+            commands
+                .iter()
+                .filter(|command| matches!(command, Command::Stop(_)))
+                .for_each(|stop| cluster.apply(stop));
+        }
+        assert_ne!(cluster.mode(ShardId(1)), crate::state::ShardMode::Frozen);
+        cluster.stopped.get(&ShardId(1)).map(|stop| stop.reason.clone())
+    };
+    assert_eq!(reason(&[(1, 0), (1, 0), (1, 0)]), None);
+    assert_eq!(reason(&[(1, 0), (2, 2 * SECOND)]), None);
+    let expected = "two nodes hung on a batch of 9 packets, the most between a and b";
+    assert_eq!(reason(&[(1, 0), (2, 0), (2, 0), (1, 0)]).as_deref(), Some(expected));
 }
 
 #[test]
@@ -359,12 +404,7 @@ fn a_node_that_has_yet_to_hear_the_taps_gets_no_shards_unless_no_owner_is_left()
 #[test]
 #[should_panic(expected = "nodes that have never heard the tap get shards")]
 fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
-    let lag = crosstap_protocol::messages::LagReport {
-        tap: 0,
-        silent_us: 60 * SECOND,
-        hung_up: false,
-        give_up_us: 60 * SECOND,
-    };
+    let lag = LagReport { tap: 0, silent_us: 60 * SECOND, hung_up: false, give_up_us: 60 * SECOND };
     let report = Report { lags: vec![lag], ..Report::default() };
     assert!(!voters_get_shards(&report, 5), "nodes that have never heard the tap get shards");
 }

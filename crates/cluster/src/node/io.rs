@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::object::Object;
 use crate::state::{ClusterState, Command};
-use crate::worker::{Done, Job};
+use crate::worker::{Done, Job, LargeStep};
 use crosstap_protocol::clock::ClockSample;
 use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
@@ -55,6 +55,11 @@ pub enum Input {
     Report {
         from: NodeId,
         report: Report,
+    },
+    /// A worker is about to analyse this, or with `None` is done with it.
+    LargeStep {
+        worker: usize,
+        step: Option<LargeStep>,
     },
     FromWorker {
         worker: usize,

@@ -63,6 +63,10 @@ impl Node {
             shards: counts[node.index()],
             load: self.controller.fresh_report(node, now).map(|report| report.load),
             clock_error_us: self.clocks.error_us(cluster, node, now),
+            long_step: self
+                .controller
+                .fresh_report(node, now)
+                .and_then(|report| report.long_step.as_deref().cloned()),
         });
         let (front_us, highest_us) =
             (self.lags.front_us(cluster, self.clocks.latest_us(cluster, now)), cluster.highest_position_us());

@@ -192,7 +192,7 @@ fn a_small_node_does_not_load_a_shard_that_outgrew_it_before_it_joined() {
 #[test]
 fn a_node_without_shards_reports_no_lag_since_it_cannot_renew_it() {
     let mut node = start(ClusterState::sample(&[START_US]));
-    node.lags.inherit(Dates { least_lag_us: Some(SECOND), held_us: None });
+    node.lags.inherit(Dates { least_lag_us: Some(SECOND), held_us: Vec::new() });
     let reported_us = |node: &mut Node| {
         node.report();
         let lag_us =

@@ -87,6 +87,14 @@ pub enum Outcome {
     Sealed(Vec<(String, Object)>),
 }
 
+/// One batch of one shard, with so many packets that its analysis may take long.
+pub struct LargeStep {
+    pub shard: ShardId,
+    pub start_us: u64,
+    pub packets: u64,
+    pub slices: Vec<Bytes>,
+}
+
 /// A panic in one shard's work.
 pub struct Failure {
     pub shard: ShardId,

@@ -21,7 +21,7 @@ use crosstap_conntrack::{CaptureSpans, Schedule, Scratch};
 use crosstap_export::layout::minute_of;
 use crosstap_export::{Exporter, Labels};
 
-pub use io::{Cut, Done, Failure, Job, Outcome, Progress, ShardCut, ShardState};
+pub use io::{Cut, Done, Failure, Job, LargeStep, Outcome, Progress, ShardCut, ShardState};
 pub use ownership::is_sharded_under;
 pub use ration::Ration;
 use shard::Shard;
@@ -158,7 +158,7 @@ impl Worker {
             }
             Job::Cut { commit, release, long_chains, dates, ration } => {
                 (self.ration, self.moved_from_us) = (ration, None);
-                self.shards.values_mut().for_each(|shard| shard.dates = dates);
+                self.shards.values_mut().for_each(|shard| shard.dates.clone_from(&dates));
                 self.cut(commit, &release, long_chains)
             }
             Job::Seal { commit, name, chunks } => {
@@ -180,7 +180,8 @@ impl Worker {
         if let Some(state) = self.loads.pop_front_if(|_| self.tables.oversized().is_none()) {
             if let Some(ack_states) = self.contain(state.shard, |worker| worker.load(&state)) {
                 self.report_loaded(state.shard);
-                let loaded = self.shards.get(&state.shard).map(|shard| (shard.wait.clone(), shard.dates));
+                let loaded =
+                    self.shards.get(&state.shard).map(|shard| (shard.wait.clone(), shard.dates.clone()));
                 let (wait, dates) = loaded.unwrap_or_default();
                 self.emit(Outcome::Loaded { shard: state.shard, ack_states, wait, dates });
             }
@@ -214,6 +215,13 @@ impl Worker {
             self.report_progress();
         }
         true
+    }
+
+    /// The step that is next, if it is large. The driver tells the node of it around the call of `work`, since the worker
+    /// can say nothing meanwhile.
+    pub fn next_large_step(&self) -> Option<LargeStep> {
+        let &(_, id) = self.ready.first()?;
+        self.shards.get(&id)?.next_large_step(id)
     }
 
     pub fn poll(&mut self) -> Option<Done> {

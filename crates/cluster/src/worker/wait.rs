@@ -23,13 +23,13 @@ pub struct WaitReport {
 }
 
 /// What a shard's next owner needs to date the deadlines of its open records, which no tap may be left to tell.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Dates {
     /// The least by which the slowest tap has trailed the wall clock.
     pub least_lag_us: Option<u64>,
-    /// If a wait has held any open batch up for much longer: where that batch starts, and when its deadline began, by
+    /// The open batches that a wait has held up for much longer, in order: where each starts, and when its deadline began, by
     /// the wall clock. No later packet's began sooner.
-    pub held_us: Option<(u64, u64)>,
+    pub held_us: Vec<(u64, u64)>,
 }
 
 /// A wait from which a shard has not caught up yet. It is committed with the shard, so the next owner goes on with it.

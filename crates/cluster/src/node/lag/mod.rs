@@ -392,7 +392,10 @@ impl LagTracker {
         let grid = Grid::new(self.step_us);
         let held_us = starts_us.iter().filter(|batch| lag_us(batch) > usual_us);
         let held_us = held_us.map(|&(seen_us, start_us)| (grid.floor(seen_us), start_us));
-        let held_us = held_us.chain(self.held_us.iter().copied()).max_by_key(lag_us);
+        let mut held_us = Vec::from_iter(held_us.chain(self.held_us.iter().copied()));
+        held_us.sort_unstable();
+        // A batch whose deadline began no later than an earlier one's says nothing new.
+        held_us.dedup_by(|later, earlier| later.1 <= earlier.1);
         Dates { least_lag_us: self.least_lag_us, held_us }
     }
 

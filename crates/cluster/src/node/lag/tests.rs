@@ -418,7 +418,7 @@ fn early_after_restart_ms(lag_us: fn(u64) -> u64, seen_s: u64) -> i64 {
         let mut lags = LagTracker::new(MAX_LAG_US);
         lags.wake(clocks(from_s * SECOND).steady);
         lags.sync(&cluster, clocks(from_s * SECOND).steady);
-        lags.inherit(Dates { least_lag_us, held_us: None });
+        lags.inherit(Dates { least_lag_us, held_us: Vec::new() });
         for now_us in (from_s * SECOND..until_s * SECOND).step_by(HEARTBEAT_US as usize) {
             let ends_us = (0..now_us).step_by(DEFAULT_BATCH_US as usize);
             let sent = ends_us.filter(|&end_us| sent_us(end_us) <= now_us);
@@ -510,7 +510,7 @@ fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restar
 fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_not() {
     let mut node = Listener::new();
     let stand_us = node.present_us();
-    node.lags.inherit(Dates { least_lag_us: Some(0), held_us: None });
+    node.lags.inherit(Dates { least_lag_us: Some(0), held_us: Vec::new() });
     node.listen(31, None);
     for _ in 0..5 {
         node.give_up();
@@ -523,9 +523,7 @@ fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_n
     assert_eq!(counted_s, [43, 11, 11, 7]);
 }
 
-/// An open bug: see journal/bugs/late-count-after-a-stall.md.
 #[test]
-#[should_panic(expected = "the lesser wait is forgotten")]
 fn a_restart_after_two_waits_moves_the_deadline_of_neither() {
     let mut node = Listener::new();
     let stand_us = node.present_us();
