@@ -3,6 +3,7 @@
 use std::fmt;
 
 use anyhow::Result;
+use crosstap_record::{PartialReason, PartialReasons, PartialScope};
 use rayon::prelude::*;
 
 use crate::generated::generate;
@@ -10,8 +11,10 @@ use crate::lab::{Scenario, Score, Verdict};
 use crate::variants::{Change, Variant};
 use crate::{Feed, Program, Records, pcap, peaks};
 
-/// Errors, but for the last two, which are connections in 10,000.
-pub const COLUMNS: [&str; 16] = [
+/// Records, errors, and in the last two connections in 10,000.
+pub const COLUMNS: [&str; 18] = [
+    "left out for a gap",
+    "left out as unwatched",
     "not one record",
     "packets",
     "bytes",
@@ -58,6 +61,41 @@ pub struct Row {
     mended: usize,
 }
 
+/// One program's results in one case.
+#[derive(Clone, Default)]
+struct Sum {
+    score: Score,
+    left_out: LeftOut,
+    spoiled: Vec<String>,
+    mended: usize,
+}
+
+/// The records that reports leave out only because some time seems to be missing.
+#[derive(Clone, Default)]
+struct LeftOut {
+    for_gap: u64,
+    as_unwatched: u64,
+}
+
+impl LeftOut {
+    /// Counts them, and removes their marks. No time is missing from these files, and sums of errors can be compared
+    /// only over the same connections.
+    fn take_from(&mut self, records: &mut Records) {
+        use PartialReason::{AfterGap, EarlierTapGap, TapGap, Unwatched};
+        for record in &mut records.all {
+            let reasons = record.partial_reasons;
+            if record.partial_scope() == Some(PartialScope::OwnTaps)
+                && reasons
+                    .iter()
+                    .all(|reason| matches!(reason, TapGap | EarlierTapGap | AfterGap | Unwatched))
+            {
+                *if reasons.names_gaps() { &mut self.for_gap } else { &mut self.as_unwatched } += 1;
+                record.partial_reasons = PartialReasons::default();
+            }
+        }
+    }
+}
+
 /// Feeds with a truth, and how to alter them.
 type Trial<'a> = (&'a Scenario, &'a [Feed], Variant);
 
@@ -91,7 +129,7 @@ pub fn run(mut scenarios: Vec<Scenario>, only: &str, seed: u64, programs: &[Prog
 
 impl Row {
     fn of(name: String, trials: Vec<Trial>, programs: &[Program]) -> Result<Vec<Row>> {
-        let mut sums = vec![(Score::default(), Vec::new(), 0); programs.len()];
+        let mut sums = vec![Sum::default(); programs.len()];
         for (scenario, feeds, variant) in trials {
             let (folder, mut files) = (tempfile::tempdir()?, Vec::new());
             for feed in variant.apply(feeds) {
@@ -99,8 +137,9 @@ impl Row {
                 pcap::write(&feed.packets, &files[files.len() - 1])?;
             }
             let mut baseline = None;
-            for (program, (sum, spoiled, mended)) in programs.iter().zip(&mut sums) {
-                let records = Records::from_program(program, &files)?;
+            for (program, Sum { score: sum, left_out, spoiled, mended }) in programs.iter().zip(&mut sums) {
+                let mut records = Records::from_program(program, &files)?;
+                left_out.take_from(&mut records);
                 let mut score = scenario.score(&records);
                 // The truth counts the segments in merged frames, and that error would hide any other in `packets`.
                 score.counts.packets.error *= u64::from(!scenario.name.contains("gro"));
@@ -126,13 +165,13 @@ impl Row {
                 }
             }
         }
-        let rows = programs.iter().zip(&sums).skip(1).map(|(program, (score, spoiled, mended))| Row {
+        let rows = programs.iter().zip(&sums).skip(1).map(|(program, sum)| Row {
             name: format!("{name}, {}", program.path.file_name().unwrap_or_default().display()),
-            before: cells(&sums[0].0),
-            after: cells(score),
-            true_packets: score.counts.packets.truth,
-            spoiled: spoiled.clone(),
-            mended: *mended,
+            before: cells(&sums[0]),
+            after: cells(sum),
+            true_packets: sum.score.counts.packets.truth,
+            spoiled: sum.spoiled.clone(),
+            mended: sum.mended,
         });
         Ok(rows.collect())
     }
@@ -145,6 +184,8 @@ impl Row {
     fn passes_in(&self, column: usize) -> bool {
         let (before, after) = (self.before[column], self.after[column]);
         match COLUMNS[column] {
+            // It is the price of not knowing that the files are complete. Their errors are judged all the same.
+            "left out as unwatched" => true,
             "packets" => after <= before + (before / 10).max(self.true_packets / 10_000),
             "min RTT close" | "mean RTT close" => after + 50 >= before,
             _ => after <= before + before / 10,
@@ -152,10 +193,12 @@ impl Row {
     }
 }
 
-fn cells(score: &Score) -> Cells {
+fn cells(Sum { score, left_out, .. }: &Sum) -> Cells {
     let share = |part: usize, all: usize| (10_000 * part / all.max(1)) as u64;
     let counts = &score.counts;
     [
+        left_out.for_gap,
+        left_out.as_unwatched,
         (score.connections - score.matched) as u64,
         counts.packets.error,
         counts.bytes.error,

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use crosstap_packet::{FlowKey, Side, TapId};
-use crosstap_record::{Direction, Handshake, Record};
+use crosstap_record::{Direction, Handshake, PartialReason, Record};
 use crosstap_traffic::{Sample, key_hash};
 
 use crate::Totals;
@@ -19,6 +19,8 @@ pub struct Entry {
     pub client_side: Side,
     pub roles_guessed: bool,
     pub partial: bool,
+    /// Its only doubt is that some capture may not have covered its time.
+    pub is_only_unwatched: bool,
     pub handshake: Handshake,
     pub client_isn: Option<u32>,
     pub rtt_min_us: Option<u32>,
@@ -50,6 +52,13 @@ pub fn key_of(record: &Record) -> Option<FlowKey> {
     FlowKey::of(record.client, record.server).map(|(key, _)| key)
 }
 
+/// A capture's late start also gives `after_gap`.
+fn is_only_unwatched(record: &Record) -> bool {
+    let is_of_spans = |reason| matches!(reason, PartialReason::Unwatched | PartialReason::AfterGap);
+    record.partial_reasons.contains(PartialReason::Unwatched)
+        && record.partial_reasons.iter().all(is_of_spans)
+}
+
 impl Entry {
     pub fn sampled(record: &Record, sample: Sample) -> Option<Entry> {
         let (key, client_side) = FlowKey::of(record.client, record.server).unzip();
@@ -59,6 +68,7 @@ impl Entry {
             client_side: client_side.unwrap_or_default(),
             roles_guessed: record.roles_guessed,
             partial: !record.partial_reasons.is_empty(),
+            is_only_unwatched: is_only_unwatched(record),
             handshake: record.handshake,
             client_isn: record.client_isn,
             rtt_min_us: record.rtt_min_us,

@@ -120,6 +120,12 @@ pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, S
 }
 
 fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Options) -> Report {
+    let mut sampled = Totals::default();
+    for entry in &mut entries {
+        sampled += entry.totals();
+        // Unless feeds had gaps, every capture was complete, so that doubt excuses nothing.
+        entry.partial &= options.gaps || !entry.is_only_unwatched;
+    }
     entries.par_sort_unstable_by_key(|entry| (entry.hash, entry.key, entry.first_seen_us));
     // The entries of each range of hashes start at a known place, so a key is found without a search.
     let range_of = |hash: u64| {
@@ -146,12 +152,11 @@ fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Optio
     let mut report = parts.fold(Report::default, judge_part).reduce(Report::default, Report::merge);
 
     for (entry, claimed) in entries.iter().zip(claimed) {
-        report.sampled += entry.totals();
         report.counted += u64::from(entry.resumed_from_us.is_none());
         if !claimed.into_inner() {
             report.fault(Fault::Extra, || entry.to_string());
         }
     }
-    report.all = all;
+    (report.all, report.sampled) = (all, sampled);
     report
 }

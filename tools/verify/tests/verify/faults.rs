@@ -175,3 +175,15 @@ fn inferred_columns_are_reported_without_failing() {
     assert_eq!(report.agreement(Measure::Retransmissions).error, 3);
     assert_eq!(report.rtt_close + 1, report.with_rtt);
 }
+
+#[test]
+fn unwatched_excuses_nothing_unless_feeds_had_gaps() {
+    let split = |record| {
+        let mut pieces = halves(record, [false; 2]);
+        pieces.iter_mut().for_each(|piece| piece.partial_reasons.insert(PartialReason::Unwatched));
+        pieces
+    };
+    caught(check(split), Fault::Split);
+    let report = check_with(Options { gaps: true, ..Options::default() }, split);
+    assert!(report.passed() && report.sampled.partial == 2, "{report}");
+}
