@@ -95,9 +95,10 @@ fn the_eviction_of_an_exported_connection_is_counted_and_marks_its_next_record()
     assert_eq!(reasons(&shard.finish(START_US + 9 * SECOND)[1]), [PartialReason::AfterEviction]);
 }
 
+/// When both records are due, the packet that joins them is still at the silent tap. Until then they may as well be two
+/// connections on the same ports.
 #[test]
-#[should_panic(expected = "one connection has two first pieces")]
-fn early_records_that_prove_to_be_one_connection_have_one_first_piece() {
+fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     // Replies take five requests' time, so the first packets of the two directions share no number.
     let mut packets = Vec::new();
@@ -109,9 +110,16 @@ fn early_records_that_prove_to_be_one_connection_have_one_first_piece() {
     shard.export_due(all_before(u64::MAX), &[0]);
     shard.feed(&at_one_tap(packets[6..].to_vec()));
     let records = shard.finish(START_US + 9 * SECOND);
+    let [older, younger, rest] = &records[..] else { panic!("{records:?}") };
+    let first_us = older.first_seen_us.min(younger.first_seen_us);
+    assert_eq!([older, younger, rest].map(|piece| piece.resumed_from_us), [None, None, Some(first_us)]);
+    for piece in &records {
+        assert!(is_behind(piece) && piece.missing_taps[..] == [0], "{piece:?}");
+    }
+    assert_eq!(sightings_in(&records), packets[4..].len());
     assert_eq!(shard.sums.sum("connections", |_| true), 1);
-    let first_pieces = records.iter().filter(|record| record.resumed_from_us.is_none());
-    assert_eq!(first_pieces.count(), 1, "one connection has two first pieces");
+    assert_eq!(shard.sums.sum("packets", |_| true), packets[4..].len() as i64);
+    assert_eq!(shard.sums.negative_counts(), []);
 }
 
 #[test]
