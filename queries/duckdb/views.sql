@@ -67,6 +67,9 @@ SELECT COLUMNS(lambda name: NOT regexp_matches(name, '^(c2s|s2c)_|^(client|serve
 FROM oriented WHERE NOT same_roles;
 
 CREATE OR REPLACE MACRO union_of(lists) AS list_sort(list_distinct(flatten(list(lists))));
+-- Null if any piece in which the side has sent lacks the count.
+CREATE OR REPLACE MACRO known_sum(count, has_sent) AS
+    if(bool_or(has_sent AND count IS NULL), NULL, sum(count) FILTER (has_sent))::BIGINT;
 CREATE OR REPLACE MACRO visibility_of(taps) AS ['none', 'one', 'several'][least(len(taps), 2) + 1];
 
 -- One row per connection, as `crosstap records --joined` gives it. docs/sink.md has each column's rule.
@@ -85,6 +88,7 @@ WITH resumed AS MATERIALIZED (
     SELECT *, if(rtt_taps IS NULL, NULL, (coalesce(rtt_min_us, 4294967295), first_seen)) AS slowness,
         if(c2s_lost_between_taps > 0, (-c2s_lost_between_taps, first_seen), NULL) AS c2s_loss_rank,
         if(s2c_lost_between_taps > 0, (-s2c_lost_between_taps, first_seen), NULL) AS s2c_loss_rank,
+        c2s_taps != [] OR path != 'no_reply' AS client_has_sent, s2c_taps != [] OR path != 'no_reply' AS server_has_sent,
         -- What a later piece shows of a handshake that was pending. Loss is null until that has succeeded.
         CASE WHEN handshake != 'midstream' THEN NULL
             WHEN (c2s_retransmissions IS NULL OR c2s_lost_before_tap IS NOT NULL)
@@ -119,17 +123,17 @@ WITH resumed AS MATERIALIZED (
         sum(COLUMNS('^c2s_(sight.*|packets|bytes)$'))::BIGINT,
         union_of(c2s_taps) AS c2s_taps,
         visibility_of(union_of(c2s_taps)) AS c2s_visibility,
-        sum(COLUMNS('^c2s_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'))::BIGINT,
+        known_sum(COLUMNS('^c2s_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'), client_has_sent),
         arg_min_null(c2s_lost_between, c2s_loss_rank) FILTER (c2s_loss_rank IS NOT NULL) AS c2s_lost_between,
-        sum(c2s_zero_windows)::BIGINT AS c2s_zero_windows,
+        known_sum(c2s_zero_windows, client_has_sent) AS c2s_zero_windows,
         arg_min(c2s_first_seq, first_seen) AS c2s_first_seq,
         arg_max(c2s_last_seq, first_seen) AS c2s_last_seq,
         sum(COLUMNS('^s2c_(sight.*|packets|bytes)$'))::BIGINT,
         union_of(s2c_taps) AS s2c_taps,
         visibility_of(union_of(s2c_taps)) AS s2c_visibility,
-        sum(COLUMNS('^s2c_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'))::BIGINT,
+        known_sum(COLUMNS('^s2c_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'), server_has_sent),
         arg_min_null(s2c_lost_between, s2c_loss_rank) FILTER (s2c_loss_rank IS NOT NULL) AS s2c_lost_between,
-        sum(s2c_zero_windows)::BIGINT AS s2c_zero_windows,
+        known_sum(s2c_zero_windows, server_has_sent) AS s2c_zero_windows,
         arg_min(s2c_first_seq, first_seen) AS s2c_first_seq,
         arg_max(s2c_last_seq, first_seen) AS s2c_last_seq,
         arg_min_null(resumed_from, first_seen) AS resumed_from,

@@ -3,14 +3,14 @@
 
 use std::cmp::Reverse;
 
-use crosstap_record::{Direction, Outcome, PartialReasons, Record, Taps};
+use crosstap_record::{Direction, Outcome, PartialReasons, Path, Record, Taps};
 
 /// One connection as a single record. `pieces` are in time order, have the same roles, and are at least one.
 pub fn combine(pieces: &[Record]) -> Record {
     let (first, last) = (&pieces[0], &pieces[pieces.len() - 1]);
     let each = || pieces.iter();
-    let c2s = combine_direction(each().map(|piece| &piece.c2s));
-    let s2c = combine_direction(each().map(|piece| &piece.s2c));
+    let c2s = combine_direction(pieces, |piece| &piece.c2s);
+    let s2c = combine_direction(pieces, |piece| &piece.s2c);
     let Outcome { handshake, path, .. } =
         pieces[1..].iter().fold(Outcome::of(first), |outcome, piece| outcome.followed_by(piece));
     // The two sides' times mean something only together with the taps at which they were read.
@@ -43,11 +43,14 @@ pub fn combine(pieces: &[Record]) -> Record {
     }
 }
 
-fn combine_direction<'a>(pieces: impl DoubleEndedIterator<Item = &'a Direction> + Clone) -> Direction {
-    let each = || pieces.clone();
+fn combine_direction(pieces: &[Record], side: fn(&Record) -> &Direction) -> Direction {
+    let each = || pieces.iter().map(side);
     let sum = |column: fn(&Direction) -> u64| each().map(column).fold(0, u64::saturating_add);
-    let count = |column: fn(&Direction) -> Option<u32>| each().filter_map(column).reduce(u32::saturating_add);
-    let bytes = |column: fn(&Direction) -> Option<u64>| each().filter_map(column).reduce(u64::saturating_add);
+    // A side that was merely silent in a piece has nulls there, and nothing to add.
+    let has_sent = |piece: &&Record| !side(piece).taps.is_empty() || piece.path != Path::NoReply;
+    let sent = || pieces.iter().filter(has_sent).map(side);
+    let count = |column: fn(&Direction) -> Option<u32>| known_sum(sent().map(column), u32::saturating_add);
+    let bytes = |column: fn(&Direction) -> Option<u64>| known_sum(sent().map(column), u64::saturating_add);
     let lossy = each().filter(|piece| piece.lost_between_taps > Some(0));
     Direction {
         sightings: sum(|piece| piece.sightings),
@@ -72,6 +75,11 @@ fn combine_direction<'a>(pieces: impl DoubleEndedIterator<Item = &'a Direction> 
         first_seq: each().find_map(|piece| piece.first_seq),
         last_seq: each().rev().find_map(|piece| piece.last_seq),
     }
+}
+
+/// `None` if a term is unknown, or if there is none.
+fn known_sum<T>(terms: impl Iterator<Item = Option<T>>, add: fn(T, T) -> T) -> Option<T> {
+    terms.reduce(|sum, term| Some(add(sum?, term?)))?
 }
 
 fn rtt_mean_us(pieces: &[Record]) -> Option<u32> {

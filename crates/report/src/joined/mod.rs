@@ -45,9 +45,9 @@ pub struct Joined<'a> {
     pub labels: &'a Labels,
 }
 
-/// Calls `each` with the connections that pass `filter`, until it breaks. The time range and the link need hold
-/// for only one piece, and the other filters judge the joined row. With `active`, the piece that was open in the range
-/// must have the retransmission. Returns why the answer may not be whole.
+/// Calls `each` with the connections that pass `filter`, until it breaks. The time range, the link and the
+/// retransmission need hold for only one piece, and the other filters judge the joined row. With `active`, the piece
+/// that was open in the range must have the retransmission. Returns why the answer may not be whole.
 pub async fn find_connections(
     sink: &Sink,
     filter: RecordFilter,
@@ -66,14 +66,17 @@ pub async fn find_connections(
         problems: Vec::new(),
     };
     let mut output = Output {
-        in_range: RecordFilter {
-            time,
-            active,
-            retransmitted: active && retransmitted,
-            ..RecordFilter::default()
+        of_a_piece: [
+            RecordFilter { time, active, retransmitted: active && retransmitted, ..RecordFilter::default() },
+            RecordFilter { link: filter.link.clone(), ..RecordFilter::default() },
+            RecordFilter { retransmitted, ..RecordFilter::default() },
+        ],
+        of_the_row: RecordFilter {
+            link: None,
+            retransmitted: false,
+            time: TimeRange::default(),
+            ..filter.clone()
         },
-        of_a_piece: RecordFilter { link: filter.link.clone(), ..RecordFilter::default() },
-        of_the_row: RecordFilter { link: None, time: TimeRange::default(), ..filter.clone() },
         each,
     };
     let mut next_digest = Some(0);
@@ -90,18 +93,15 @@ pub async fn find_connections(
 }
 
 struct Output<F> {
-    in_range: RecordFilter,
-    of_a_piece: RecordFilter,
+    /// Each may be passed by another piece.
+    of_a_piece: [RecordFilter; 3],
     of_the_row: RecordFilter,
     each: F,
 }
 
 impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
     fn offer(&mut self, pieces: &[Record], labels: &Labels) -> ControlFlow<()> {
-        if [&self.in_range, &self.of_a_piece]
-            .iter()
-            .all(|filter| pieces.iter().any(|piece| filter.passes(piece, labels)))
-        {
+        if self.of_a_piece.iter().all(|filter| pieces.iter().any(|piece| filter.passes(piece, labels))) {
             let record = combine(pieces);
             if self.of_the_row.passes(&record, labels) {
                 return (self.each)(Joined { record, pieces: pieces.len(), labels });

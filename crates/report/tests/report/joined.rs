@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record};
 use crosstap_report::text::{Format, RecordPrinter, Value as Cell};
 use crosstap_report::{JoinLimits, Joined, find_connections};
 use serde_json::{Value, json};
@@ -256,4 +256,31 @@ async fn version_1_pieces_are_joined_by_their_numbers_and_get_their_roles_back()
     let high_servers = rows.iter().filter(|row| row["server_port"] == 61_616 && row["pieces"] != 1);
     assert!(high_servers.count() > 10);
     assert!(rows.iter().all(|row| row["client_port"] != 61_616 || row["roles_guessed"] == true));
+}
+
+#[tokio::test]
+async fn a_sum_is_null_if_a_piece_in_which_that_side_sent_does_not_know_its_part() {
+    let first = three_pieces().await.records.remove(1);
+    let seen = |count| Direction { taps: [0][..].into(), retransmissions: count, ..Direction::default() };
+    for (path, s2c, expected) in [
+        (Path::Symmetric, seen(Some(2)), json!(5)),
+        (Path::Symmetric, seen(None), Value::Null),
+        (Path::OneWay, Direction::default(), Value::Null),
+        (Path::NoReply, Direction::default(), json!(3)),
+    ] {
+        let first = Record { path: Path::Symmetric, c2s: seen(Some(0)), s2c: seen(Some(3)), ..first.clone() };
+        let (first_seen_us, resumed_from_us) = (first.last_seen_us + 60 * SECOND, Some(first.first_seen_us));
+        let later = Record {
+            path,
+            s2c,
+            first_seen_us,
+            last_seen_us: first_seen_us,
+            resumed_from_us,
+            ..first.clone()
+        };
+        let fixture = Fixture { records: vec![first, later], ..Fixture::empty() };
+        fixture.publish(&fixture.commits().concat()).await;
+        let rows = joined_rows(&fixture, "--retransmitted", JoinLimits::default()).await;
+        assert_eq!([&rows[0]["pieces"], &rows[0]["s2c_retransmissions"]], [&json!(2), &expected], "{path:?}");
+    }
 }
