@@ -42,12 +42,12 @@ export async function connections(sink) {
     const joined = await ask("records", { ...wanted, joined: "" });
     const answer = joined.stopped_by === "time" ? await ask("records", wanted) : joined;
     const note = [
-      answer === joined ? "Those that were open in the range, with the totals of their whole lives."
+      answer === joined ? "Those that were open in the range, each with the totals of all its pieces that have been exported."
         : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts. They need not be the latest.",
       "retransmitted" in filters ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
       "path" in filters ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
       "link" in filters ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",
-      "A connection shows only once it has ended or fallen silent.",
+      "A piece is exported only once its connection has ended or fallen silent. One that was not seen to end may have gone on, so its figures are the least that they can be.",
       {
         count: "More match than are shown. Narrow the search, or use crosstap records --joined --active.",
         time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
@@ -86,21 +86,27 @@ const lines = (items, tone) => items.map((item) => html("div", { class: tone }, 
 const concluded = (record, column) =>
   record.partial_reasons.some((reason) => reason !== "after_gap") && ["unanswered", "half_open", "one_way", "no_reply"].includes(record[column]) ? `maybe ${record[column]}` : record[column];
 
+// The sink has nothing of a piece that is still open.
+const hasEnded = (record) => ["fin", "reset"].includes(record.ending);
+
 function recordTable(records, empty) {
-  const resent = ({ c2s_retransmissions: out, s2c_retransmissions: back }) => `${exact(out)} / ${exact(back)}`;
+  const atLeast = (r, text) => (hasEnded(r) ? text : `≥ ${text}`);
+  const resent = (r) => [r.c2s_retransmissions, r.s2c_retransmissions].map((count) => (count == null ? exact(count) : atLeast(r, exact(count)))).join(" / ");
   return table([
     ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
-    ["#Lasted", (r) => `${exact(Math.round((Date.parse(r.last_seen) - Date.parse(r.first_seen)) / 1000))} s`],
+    ["#Lasted", (r) => atLeast(r, `${exact(Math.round((Date.parse(r.last_seen) - Date.parse(r.first_seen)) / 1000))} s`)],
+    ["Ending", (r) => (hasEnded(r) ? r.ending : `${r.ending}, may have gone on`)],
     ["Client", (r) => endpoint(r.client_ip, r.client_port)],
     ["Server", (r) => endpoint(r.server_ip, r.server_port)],
     ["Handshake", (r) => (r.resumed_from ? `continues from ${r.resumed_from.slice(5, 19).replace("T", " ")}` : concluded(r, "handshake"))],
     ["Path", (r) => concluded(r, "path")],
     ["Out at", (r) => lines(r.c2s_taps)],
     ["Back at", (r) => lines(r.s2c_taps)],
-    ["#Payload", (r) => bytes(r.c2s_bytes + r.s2c_bytes)],
+    ["#Payload", (r) => atLeast(r, bytes(r.c2s_bytes + r.s2c_bytes))],
     ["#Resent", resent],
     ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
-    ["Partial", (r) => (r.partial_scope === "other_taps" ? "other taps only" : lines(r.partial_reasons, r.partial_scope === "origin" ? "" : "warn"))],
+    ["Partial", (r) => (r.partial_scope === "other_taps" && !r.partial_reasons.includes("unwatched") ? "other taps only"
+      : lines(r.partial_reasons, r.partial_scope === "own_taps" ? "warn" : ""))],
   ], records, empty);
 }
 

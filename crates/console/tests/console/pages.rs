@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups};
-use crosstap_record::{Direction, Handshake, PartialReason, Path as Route, Record};
+use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path as Route, Record};
 use crosstap_report::parse_time;
 use crosstap_testkit::{PushWhole, find_program};
 use serde_json::json;
@@ -76,6 +76,7 @@ async fn links_lead_to_whole_connections_that_did_what_was_counted() {
         first_seen_us: at(first),
         last_seen_us: at(last),
         handshake: Handshake::Complete,
+        ending: Ending::Idle,
         path: Route::OneWay,
         partial_reasons: Default::default(),
         missing_taps: Default::default(),
@@ -104,7 +105,7 @@ async fn links_lead_to_whole_connections_that_did_what_was_counted() {
     let records = [
         piece(1001, "10:00", "10:00:10", Some(1)),
         later("10:01", "10:05", Some(2)),
-        later("10:06", "10:06:10", Some(4)),
+        Record { ending: Ending::Fin, ..later("10:06", "10:06:10", Some(4)) },
         Record { handshake: Handshake::Unanswered, ..piece(1002, "10:02", "10:02:10", Some(3)) },
         piece(1003, "10:03", "10:04", Some(1)),
         in_gap_of(0, 1004),
@@ -120,6 +121,11 @@ async fn links_lead_to_whole_connections_that_did_what_was_counted() {
     };
     let all = render(&chromium, &server, "?view=connections&range=15m").await;
     assert!(all.contains("<h2>5 connections</h2>"), "{all}");
+    // The sink cannot know whether a connection that fell silent is open again.
+    let row = |port| all.split("</tr>").find(|row| row.contains(&format!(">10.0.0.1:{port}<"))).unwrap();
+    for truth in [">≥ 60 s<", ">idle, may have gone on<", ">≥ 1 kB<", ">≥ 1 / –<"] {
+        assert!(row(1003).contains(truth) && !row(1001).contains('≥'), "{truth}: {all}");
+    }
     let overview = render(&chromium, &server, "?range=15m").await;
     let lossy = render(&chromium, &server, &link_with(&overview, "from=2027-01-15T10%3A02Z")).await;
     assert_eq!(ports(&lossy), [1001]);
