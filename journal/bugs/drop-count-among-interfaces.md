@@ -1,5 +1,7 @@
 # A frame's drop count marked too little when several interfaces were one tap
 
+This describes 0.6.0. [One rule](../fresh-frames.md) has replaced its fix and its tests.
+
 **Found by** an independent tester of the clients and connectors.
 
 **How it showed.** One interface dropped 60 s of frames and said so in `epb_dropcount`. 84 of 600 records were whole and wrong.

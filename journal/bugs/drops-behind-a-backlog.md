@@ -1,5 +1,7 @@
 # What a held-up capture tool dropped was no gap
 
+This describes 0.6.0. [One rule](../fresh-frames.md) has replaced its fix and its tests.
+
 **Found by** an independent tester of the fixes. The fix for [held-up pipes](held-up-pipe.md) caused it.
 
 **How it showed.** `dumpcap` was paused for 16 s, and its own buffer overflowed after 2 s. 28 of 132 records were whole and `one_way`. Release 0.3.0 marked them all.

@@ -1,5 +1,7 @@
 # A live pipe that was held up gave whole wrong records
 
+This describes 0.6.0. [One rule](../fresh-frames.md) has replaced its fix and its tests.
+
 Found by an independent tester of the clients and connectors.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # A live pipe whose clock was a little behind gave whole wrong records
 
+This describes 0.6.0. [One rule](../fresh-frames.md) has replaced its fix and its tests.
+
 **Found by** an independent tester of the clients and connectors.
 
 **How it showed.** A remote probe's clock was 1.5 s behind. 614 of 1,602 records were whole and wrong, with 1,259 retransmissions for 777.

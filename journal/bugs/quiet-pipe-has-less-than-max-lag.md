@@ -1,5 +1,7 @@
 # A quiet pipe's agent was given up on before `max-lag` was over
 
+This describes 0.6.0. [One rule](../fresh-frames.md) has replaced its fix and its tests.
+
 **Found by** an independent tester of the fixes.
 
 **How it showed.** The agent of a sparse pipe was paused for 22.5 to 23.5 s, with a `max-lag` of 24 s. The cluster gave up on it, and the packets of the pause

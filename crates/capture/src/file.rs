@@ -10,7 +10,7 @@ use crate::overlap::Overlap;
 use crate::records::{Record, Records, When};
 use crate::sorter::{Seam, Sorting};
 use crate::timeline::{Patience, Repair, Timeline};
-use crate::{Burst, CaptureError, DropListener, Fault};
+use crate::{Burst, CaptureError, Fault, Listener};
 
 /// The file name that means standard input.
 pub const STDIN: &str = "-";
@@ -40,6 +40,22 @@ pub struct CaptureFile {
     /// How many of those the caller knew of beforehand, and has made gaps for.
     foreseen_drops: u64,
     burst_position: usize,
+    last_held: Origin,
+}
+
+/// Which interface captured a frame, and its timestamp before any repair.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Origin {
+    /// Counts the [`Notice::Interface`](crate::Notice::Interface)s from zero.
+    pub interface: u32,
+    pub stamp_us: Option<u64>,
+}
+
+impl Origin {
+    #[inline(always)]
+    fn of(record: &Record) -> Origin {
+        Origin { interface: record.interface, stamp_us: record.time_us }
+    }
 }
 
 /// Whose frames to read, by the labels in [`Contents`](crate::Contents).
@@ -120,6 +136,7 @@ impl CaptureFile {
                 dropped: 0,
                 foreseen_drops: 0,
                 burst_position: 0,
+                last_held: Origin::default(),
             }),
             Err(fault) => Err(CaptureError { name, fault }),
         }
@@ -151,9 +168,9 @@ impl CaptureFile {
         self.foreseen_drops = frames;
     }
 
-    /// Calls `listener` as soon as drops are read of, though no frame may follow for long.
-    pub fn on_drops(&mut self, listener: DropListener) {
-        self.records.on_drops(listener);
+    /// Calls `listener` as soon as an interface or drops are read of, though no frame may follow for long.
+    pub fn listen(&mut self, listener: Listener) {
+        self.records.listen(listener);
     }
 
     /// Whether its format can report drops after their time has passed. Ask before the first frame.
@@ -184,6 +201,13 @@ impl CaptureFile {
     /// [`CaptureFile::next_frame`] together with [`CaptureFile::repair`].
     #[inline(always)]
     pub fn next_with_repair(&mut self) -> Result<Option<(Frame<'_>, Repair)>, CaptureError> {
+        Ok(self.next_with_origin()?.map(|(frame, repair, _)| (frame, repair)))
+    }
+
+    /// Also gives the origin of the frame that was read last. On a pipe that is this frame, unless its timestamp was
+    /// so wrong that it waited for the next.
+    #[inline(always)]
+    pub fn next_with_origin(&mut self) -> Result<Option<(Frame<'_>, Repair, Origin)>, CaptureError> {
         if !matches!(self.interfaces, Interfaces::All) {
             self.skip_unwanted();
         }
@@ -193,10 +217,14 @@ impl CaptureFile {
         {
             let Record { link_type, wire_len, .. } = record;
             let frame = Frame { time_us, link_type, wire_len, data: self.records.take(&record) };
-            return Ok(Some((frame, self.timeline.repair())));
+            return Ok(Some((frame, self.timeline.repair(), Origin::of(&record))));
         }
         // The frame is built here, in line, so that on both paths it stays in registers.
-        Ok(if self.release()? { Some((self.timeline.released(), self.timeline.repair())) } else { None })
+        Ok(if self.release()? {
+            Some((self.timeline.released(), self.timeline.repair(), self.last_held))
+        } else {
+            None
+        })
     }
 
     /// The next frames, if they can be had faster than one by one. It may hold none even so.
@@ -307,6 +335,7 @@ impl CaptureFile {
                 if self.described_interfaces() > 1 {
                     self.dropped = self.dropped.saturating_add(record.dropped.into());
                 }
+                self.last_held = Origin::of(&record);
                 let bytes = self.records.take(&record);
                 if !self.overlap.repeats(&record, bytes) {
                     let after_gap = std::mem::take(&mut self.after_gap) || record.dropped > 0;

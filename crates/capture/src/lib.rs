@@ -19,13 +19,13 @@ mod timeline;
 pub use burst::Burst;
 pub use contents::{Contents, Dropped};
 pub use error::{CaptureError, Fault};
-pub use file::{CaptureFile, Interfaces, STDIN};
+pub use file::{CaptureFile, Interfaces, Origin, STDIN};
 pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
 pub use live::{Interface, InterfaceOptions, Round};
 pub use order::Order;
 pub use overlap::MAX_OVERLAP_US;
-pub use records::{DropListener, DropReport};
+pub use records::{Listener, Notice};
 pub use silences::{PAUSE_US, STEADY_US};
 pub use sorter::Sorting;
 pub use split::split;

@@ -1,14 +1,14 @@
-//! Keeps batches back while the capture may still report that it lost frames in their time, or to pace the watermark.
+//! Keeps batches back while the capture may still turn out to have lost frames in their time.
 
 use std::collections::VecDeque;
 
-use crosstap_slice::{Batch, Grid};
+use crosstap_slice::Batch;
 
 pub(super) struct Holdback {
     /// How late the interface's counters may be.
     delay_us: u64,
-    /// Batches wait at least this long, even if no loss can be reported for them.
-    trail_us: u64,
+    /// A batch that ends after this leaves only as a gap.
+    vouched_us: u64,
     held: VecDeque<Batch>,
     /// Every report from before this time has been heard, though the capture's frames may trail it.
     heard_us: u64,
@@ -16,37 +16,25 @@ pub(super) struct Holdback {
 
 impl Holdback {
     pub fn new(delay_us: u64) -> Holdback {
-        Holdback { delay_us, trail_us: 0, held: VecDeque::new(), heard_us: 0 }
+        Holdback { delay_us, vouched_us: u64::MAX, held: VecDeque::new(), heard_us: 0 }
     }
 
-    pub fn handle_time(&mut self, now_us: u64) {
-        self.heard_us = now_us;
+    /// A pipe has vouched for the time before `vouched_us`.
+    pub fn handle_time(&mut self, now_us: u64, vouched_us: u64) {
+        (self.heard_us, self.vouched_us) = (now_us, vouched_us);
     }
 
-    /// Has batches wait for `trail_us`. The quiet steps that a batch begins with need not wait for its last.
-    pub fn trail(&mut self, trail_us: u64, grid: Grid) {
-        self.trail_us = trail_us;
-        let line_us = grid.floor(self.heard_us.saturating_sub(trail_us));
-        let spans_line =
-            |batch: &&mut Batch| trail_us > 0 && batch.from_us < line_us && line_us < batch.to_us;
-        if let Some(batch) = self.held.front_mut().filter(spans_line) {
-            let from_us = std::mem::replace(&mut batch.from_us, line_us);
-            let quiet = Batch { from_us, to_us: line_us, lossy: batch.lossy, slices: Vec::new() };
-            self.held.push_front(quiet);
-        }
-    }
-
-    /// The interface has reported a loss, which may lie in any batch that is held.
+    /// The capture has had a loss, which may lie in any batch that is held.
     pub fn handle_loss(&mut self) {
-        if self.delay_us > 0 {
-            self.held.iter_mut().for_each(|batch| batch.lossy = true);
-        }
+        self.held.iter_mut().for_each(|batch| batch.lossy = true);
     }
 
     /// Whether all losses of the oldest batch are known once the capture has come to `reached_us`.
     pub fn is_due(&self, reached_us: u64) -> bool {
         let reached_us = self.held.back().map_or(0, |last| last.to_us).max(reached_us).max(self.heard_us);
-        self.held.front().is_some_and(|batch| batch.to_us + self.delay_us.max(self.trail_us) <= reached_us)
+        self.held.front().is_some_and(|batch| {
+            batch.to_us + self.delay_us <= reached_us && (batch.lossy || batch.to_us <= self.vouched_us)
+        })
     }
 
     /// Takes the next batches, and returns those whose losses are all known.
@@ -89,18 +77,9 @@ mod tests {
     }
 
     #[test]
-    fn a_batch_that_only_trails_is_whole_after_a_later_loss_and_at_the_end() {
-        let mut holdback = Holdback { trail_us: 250, ..Holdback::new(0) };
-        let batch = Batch { from_us: 0, to_us: 200, lossy: false, slices: Vec::new() };
-        assert!(holdback.pass(vec![batch], 449).is_empty());
-        holdback.handle_loss();
-        assert!(matches!(holdback.close(Vec::new())[..], [Batch { lossy: false, .. }]));
-    }
-
-    #[test]
     fn a_batch_that_comes_late_has_waited_already() {
         let mut holdback = Holdback::new(250);
-        holdback.handle_time(450);
+        holdback.handle_time(450, 450);
         let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, slices: Vec::new() };
         assert_eq!(holdback.pass(vec![batch(0), batch(200)], 400).len(), 1);
     }

@@ -3,7 +3,7 @@
 mod holdback;
 mod limit;
 mod live;
-mod pipe_clock;
+mod live_pipe;
 mod pipe_pace;
 mod playback;
 mod recording;
@@ -133,7 +133,7 @@ impl Source {
     pub(crate) fn run(self, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
         match self.kind {
             Kind::Played(recording, playback) => playback.play(recording, shared, slicing),
-            Kind::Pipe(pipe) => live::read_pipe(*pipe, shared, slicing),
+            Kind::Pipe(pipe) => live_pipe::read(*pipe, shared, slicing),
             Kind::Interface(name, options, interface) => {
                 live::capture(&name, options, *interface, shared, slicing)
             }

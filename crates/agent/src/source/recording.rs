@@ -5,7 +5,7 @@ use std::io::Read;
 use std::ops::Range;
 use std::time::Duration;
 
-use crosstap_capture::{CaptureError, CaptureFile, DropListener, Repair};
+use crosstap_capture::{CaptureError, CaptureFile, Listener, Origin, Repair};
 use crosstap_config::{Config, Identity};
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped};
 use crosstap_packet::Frame;
@@ -135,15 +135,19 @@ impl Capture {
         self.file.may_have_statistics()
     }
 
-    /// See [`CaptureFile::on_drops`].
-    pub fn on_drops(&mut self, listener: DropListener) {
-        self.file.on_drops(listener);
+    /// See [`CaptureFile::listen`].
+    pub fn listen(&mut self, listener: Listener) {
+        self.file.listen(listener);
     }
 
     /// Passes on every frame, until `each` returns false.
     #[inline]
-    pub fn read(mut self, mut each: impl FnMut(&Frame, Repair) -> bool) -> Result<(), CaptureError> {
-        while self.file.next_with_repair()?.is_some_and(|(frame, repair)| each(&frame, repair)) {}
+    pub fn read(mut self, mut each: impl FnMut(&Frame, Repair, Origin) -> bool) -> Result<(), CaptureError> {
+        while self
+            .file
+            .next_with_origin()?
+            .is_some_and(|(frame, repair, origin)| each(&frame, repair, origin))
+        {}
         Ok(())
     }
 }

@@ -6,16 +6,18 @@ use super::Other;
 
 const MAX_INTERFACES: usize = 1 << 16;
 
-/// What a capture has just said about frames that it dropped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct DropReport {
-    /// Zero if statistics say that none were.
-    pub frames: u64,
-    /// They lie just before the next frame, which comes after a gap. Otherwise they may lie at any earlier time.
-    pub is_placed: bool,
+/// What a capture has just said about itself.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Notice {
+    /// It has one more interface, with this label.
+    Interface(String),
+    /// So many frames were dropped between the next frame and its interface's last.
+    DropsBeforeFrame(u64),
+    /// An interface has dropped so many frames since its last statistics, which may be none.
+    Statistics { interface: u32, frames: u64 },
 }
 
-pub type DropListener = Box<dyn FnMut(DropReport) + Send>;
+pub type Listener = Box<dyn FnMut(Notice) + Send>;
 
 /// Frames that a capture says it lacks. Statistics may say that there are none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,7 +51,7 @@ pub(crate) struct InterfaceTable {
     all: Vec<KnownInterface>,
     numbers: HashMap<(Option<String>, u32), u32>,
     drops: Vec<Drops>,
-    pub(super) listener: Option<DropListener>,
+    pub(super) listener: Option<Listener>,
 }
 
 struct KnownInterface {
@@ -96,6 +98,7 @@ impl InterfaceTable {
             stated: Stated::default(),
         });
         self.numbers.insert(key, number);
+        self.notify(Notice::Interface(self.label(number)));
         Ok(number)
     }
 
@@ -112,7 +115,8 @@ impl InterfaceTable {
     #[cold]
     pub(super) fn dropped_before_record(&mut self, interface: u32, frames: u32) {
         self.all[interface as usize].dropped_before_records += u64::from(frames);
-        self.report(Drops { interface, frames: frames.into(), when: When::BeforeRecord });
+        self.notify(Notice::DropsBeforeFrame(frames.into()));
+        self.drops.push(Drops { interface, frames: frames.into(), when: When::BeforeRecord });
     }
 
     /// Statistics count again what records have already reported at its exact place.
@@ -120,14 +124,15 @@ impl InterfaceTable {
         let reported = &mut self.all[interface as usize].dropped_before_records;
         let repeated = frames.min(*reported);
         *reported -= repeated;
-        self.report(Drops { interface, frames: frames - repeated, when });
+        let frames = frames - repeated;
+        self.notify(Notice::Statistics { interface, frames });
+        self.drops.push(Drops { interface, frames, when });
     }
 
-    fn report(&mut self, drops: Drops) {
+    fn notify(&mut self, notice: Notice) {
         if let Some(listener) = &mut self.listener {
-            listener(DropReport { frames: drops.frames, is_placed: drops.when == When::BeforeRecord });
+            listener(notice);
         }
-        self.drops.push(drops);
     }
 
     pub(super) fn drain_drops(&mut self) -> impl Iterator<Item = Drops> {

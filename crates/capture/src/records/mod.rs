@@ -12,8 +12,8 @@ mod tests;
 use std::io::{self, Read};
 
 pub(crate) use self::buffered::Buffered;
-pub use self::interfaces::{DropListener, DropReport};
 pub(crate) use self::interfaces::{Drops, InterfaceTable, Stated, When};
+pub use self::interfaces::{Listener, Notice};
 use self::pcap::{Dialect, Pcap};
 use self::pcapng::Section;
 use self::snoop::Snoop;
@@ -147,7 +147,7 @@ impl Records {
         &self.interfaces
     }
 
-    pub fn on_drops(&mut self, listener: DropListener) {
+    pub fn listen(&mut self, listener: Listener) {
         self.interfaces.listener = Some(listener);
     }
 

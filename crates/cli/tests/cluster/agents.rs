@@ -15,7 +15,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Handshake, PartialReason, Record};
 
 use crate::harness::*;
-use crate::live::PCAP_HEADER;
+use crate::live_pipe::LivePipe;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const PCAP_HEADER_BYTES: usize = 24;
@@ -316,9 +316,7 @@ fn a_tap_that_does_not_belong_is_told_why() {
 fn a_recording_is_turned_away_from_a_live_cluster_before_it_changes_anything() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     two_files(&rig, "seed=6");
-    let mut live = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
-    let mut pipe = live.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let (mut live, _pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
     let mut feeds = || {
         let status =
             rig.cluster.wait_for("hear its tap", LIMIT, |status| status.taps[0].state == TapState::Live);
@@ -347,9 +345,7 @@ fn a_tap_is_not_retired_while_the_cluster_trails_it_by_over_a_minute() {
     let [batch, max_lag] = [250, 600_000].map(Duration::from_millis);
     let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
     let mut rig = Rig::with_settings(1, &["a"], settings);
-    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let _tap = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
     rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
     succeed(&mut rig.command("admin add-tap b --site main"));
     let trails = |status: &crosstap_protocol::status::Status| {

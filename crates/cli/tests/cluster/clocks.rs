@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::process::{ChildStdin, Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use crosstap_agent::wall_us;
@@ -14,6 +14,7 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::live_pipe::LivePipe;
 use crate::monitoring::{await_reply, values};
 
 const HOUR_S: i64 = 3600;
@@ -57,14 +58,12 @@ impl ShiftedClock {
 const LIVE_TAP: &str = "tap --name a --read - --live";
 
 /// Returns once the cluster has heard the tap's watermark.
-fn start_tap(rig: &mut Rig, mut command: Command) -> (Job, ChildStdin) {
+fn start_tap(rig: &mut Rig, mut command: Command) -> (Job, LivePipe) {
     let earlier_feed = wait(rig, "answer", |_| true).taps[0].feed;
-    let mut tap = Job::start(command.stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let (tap, pipe) = LivePipe::start(&mut command);
     wait(rig, "hear the tap", |status| {
         let tap = &status.taps[0];
-        tap.feed != earlier_feed && tap.watermark_us.is_some() && counters(status).read == 0
+        tap.feed != earlier_feed && tap.watermark_us.is_some() && packets(status) == 0
     });
     (tap, pipe)
 }
@@ -77,15 +76,20 @@ fn counters(status: &Status) -> TapCounters {
     status.taps[0].books.clone().unwrap_or_default()
 }
 
+/// The frames that hold TCP.
+fn packets(status: &Status) -> u64 {
+    counters(status).read - counters(status).skipped.total()
+}
+
 /// Sends a packet with the true time. It must be counted, and the cluster's time must be true too.
 #[track_caller]
-fn assert_counts(rig: &mut Rig, pipe: &mut ChildStdin) {
-    let before = counters(&wait(rig, "answer", |status| status.taps[0].books.is_some()));
+fn assert_counts(rig: &mut Rig, pipe: &mut LivePipe) {
+    let before = wait(rig, "answer", |status| status.taps[0].books.is_some());
     pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
     let status = wait(rig, "answer the packet", |status| {
-        counters(status).read > before.read && counters(status).pending == 0
+        packets(status) > packets(&before) && counters(status).pending == 0
     });
-    assert_eq!(counters(&status).counted, before.counted + 1, "{status:?}");
+    assert_eq!(counters(&status).counted, counters(&before).counted + 1, "{status:?}");
     assert!(status.committed_us < wall_us() + SECOND && status.time_ahead_us.is_none(), "{status:?}");
 }
 
@@ -116,10 +120,12 @@ fn a_lone_hosts_clock_that_steps_ahead_and_back_costs_only_that_time() {
     let (_tap, mut pipe) = start_tap(&mut rig, command);
     let stepped_us = wall_us();
     clock.set(HOUR_S);
+    pipe.set_clock(Some(HOUR_S));
     pipe.write_all(&pcap_syn(stepped_us + 3600 * SECOND, 2)).unwrap();
     let status = wait(&mut rig, "go on", |status| status.committed_us > stepped_us + SECOND);
     assert_eq!(counters(&status).dropped, 1, "{status:?}");
     clock.set(0);
+    pipe.set_clock(Some(0));
     let restored_us = wall_us();
     wait(&mut rig, "go on", |status| status.taps[0].watermark_us > Some(restored_us));
     assert_counts(&mut rig, &mut pipe);
@@ -154,6 +160,7 @@ fn a_cluster_whose_time_is_ahead_says_so_and_can_be_reset() {
     let node = clock.restart_node(&mut rig, 0);
     let command = clock.give_to(rig.command(LIVE_TAP));
     let (tap, mut pipe) = start_tap(&mut rig, command);
+    pipe.set_clock(Some(HOUR_S));
     pipe.write_all(&pcap_syn(wall_us() + 3600 * SECOND, 2)).unwrap();
     wait(&mut rig, "count the packet", |status| status.totals.packets == 1);
     drop((tap, node));
@@ -182,6 +189,7 @@ fn died_ahead() -> Rig {
     let node = clock.restart_node(&mut rig, 0);
     let command = clock.give_to(rig.command(LIVE_TAP));
     let (tap, mut pipe) = start_tap(&mut rig, command);
+    pipe.set_clock(Some(HOUR_S));
     pipe.write_all(&pcap_syn(wall_us() + 3600 * SECOND, 2)).unwrap();
     wait(&mut rig, "count the packet", |status| status.totals.packets == 1);
     drop((node, tap));

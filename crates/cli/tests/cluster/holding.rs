@@ -12,7 +12,8 @@ use crosstap_protocol::status::Status;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::*;
-use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::live::pcap_syn;
+use crate::live_pipe::LivePipe;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const LIVE_TAP: &str = "tap --name a --read - --live --spool spool --history history";
@@ -27,9 +28,9 @@ fn wait_until(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 /// Writes three packets, and waits until the agent has made batches of them.
-fn feed(rig: &Rig, pipe: &mut ChildStdin) {
+fn feed(rig: &Rig, stdin: ChildStdin) -> LivePipe {
     let path = rig.dir.path().join("history");
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let mut pipe = LivePipe::new(stdin);
     wait_until("the agent's start", || path.exists());
     (0..3).for_each(|port| pipe.write_all(&pcap_syn(wall_us(), port)).unwrap());
     let packets = |line: crosstap_agent::history::Line| match line.event {
@@ -38,6 +39,7 @@ fn feed(rig: &Rig, pipe: &mut ChildStdin) {
     };
     let batched = || crosstap_agent::history::read(&path).unwrap().into_iter().map(packets).sum::<u32>();
     wait_until("a batch", || batched() == 3);
+    pipe
 }
 
 fn spooled_packets(spool: &Path) -> u64 {
@@ -51,8 +53,7 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rig.cluster.nodes[0].kill().unwrap();
     let mut tap = Job::start(rig.command(LIVE_TAP).stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    feed(&rig, &mut pipe);
+    let _pipe = feed(&rig, tap.process.take_stdin().unwrap());
     rig.cluster.nodes[0].start().unwrap();
     assert_eq!(sightings(&rig.wait_for_export(3)), 3);
 }
@@ -87,7 +88,7 @@ fn assert_spools_despite_repeated(signals: &[Signal]) {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rig.cluster.nodes[0].kill().unwrap();
     let KilledOnDrop(agent) = &mut agent_without_a_terminal(&rig, "--default-signal=HUP");
-    feed(&rig, agent.stdin.as_mut().unwrap());
+    let _pipe = feed(&rig, agent.stdin.take().unwrap());
     wait_until("the agent's exit", || {
         signals.iter().for_each(|&signal| kill_process(Pid::from_child(agent), signal).unwrap());
         agent.try_wait().unwrap().is_some()
@@ -100,7 +101,7 @@ fn assert_spools_despite_repeated(signals: &[Signal]) {
 fn under_nohup_the_agent_outlives_its_terminal() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     let KilledOnDrop(agent) = &mut agent_without_a_terminal(&rig, "--ignore-signal=HUP");
-    feed(&rig, agent.stdin.as_mut().unwrap());
+    let _pipe = feed(&rig, agent.stdin.take().unwrap());
     kill_process(Pid::from_child(agent), Signal::HUP).unwrap();
     let later_us = wall_us() + 1_000_000;
     let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);

@@ -2,17 +2,21 @@
 
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
-use std::process::{ChildStdin, Stdio};
+use std::ops::Range;
+use std::process::{ChildStdin, Command, Stdio};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crosstap_agent::wall_us;
+use crosstap_config::Config;
 use crosstap_export::Labels;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path};
+use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Record};
 use crosstap_testkit::ip;
+use rustix::process::Signal;
 
 use crate::harness::*;
+use crate::live_pipe::LivePipe;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -25,8 +29,6 @@ fn wait_past_lead_in(rig: &mut Rig) {
 
 /// A pcap header for raw IP.
 pub const PCAP_HEADER: [u32; 6] = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 101];
-const PROTOCOL_AT: usize = 16 + 9;
-const UDP: u8 = 17;
 
 pub fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
     let head =
@@ -37,25 +39,13 @@ pub fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
 }
 
 #[test]
-fn a_live_pipe_exports_while_quiet_and_spools_what_was_not_counted() {
+fn a_live_pipe_exports_while_it_has_only_control_frames_and_spools_what_was_not_counted() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let mut tap = Job::start(rig.command("tap --name a --read - --spool spool").stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&[PCAP_HEADER.map(u32::to_le_bytes).concat(), pcap_syn(wall_us(), 1)].concat()).unwrap();
+    let (tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --spool spool"));
+    pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
     wait_past_lead_in(&mut rig);
     assert_eq!(rig.wait_for_export(1).len(), 1);
     pipe.write_all(&pcap_syn(wall_us(), 2)).unwrap();
-    // Frames without TCP keep the pipe busy, and must move the watermark too.
-    let began = Instant::now();
-    while read(&rig.sink(), &mut Labels::default()).len() < 2 {
-        assert!(began.elapsed() < LIMIT, "the watermark is stuck");
-        for _ in 0..100 {
-            let mut datagram = pcap_syn(wall_us(), 0);
-            datagram[PROTOCOL_AT] = UDP;
-            pipe.write_all(&datagram).unwrap();
-            thread::sleep(Duration::from_millis(2));
-        }
-    }
     let mut records = rig.wait_for_export(2);
     records.sort_by_key(|record| record.first_seen_us);
     let scopes: Vec<_> = records.iter().map(|record| record.partial_scope()).collect();
@@ -98,9 +88,7 @@ fn write_busy_traffic(pipe: &mut impl Write) {
 #[test]
 fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let (_tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
     wait_past_lead_in(&mut rig);
     write_busy_traffic(&mut pipe);
     let is = |state| move |status: &Status| status.taps[0].state == state;
@@ -115,18 +103,20 @@ fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
 
-/// Returns the tap's state once the new agent has passed some time.
-fn start_pipe(rig: &mut Rig, spool: &str, header: &[u8]) -> (Job, ChildStdin, TapState) {
-    let command = format!("tap --name a --read - --live --spool {spool}");
-    let mut tap = Job::start(rig.command(&command).stdin(Stdio::piped()));
-    let (mut pipe, later_us) = (tap.process.take_stdin().unwrap(), wall_us() + 1_000_000);
-    pipe.write_all(header).unwrap();
-    let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);
-    (tap, pipe, rig.cluster.wait_for("hear the agent", LIMIT, goes_on).unwrap().taps[0].state)
+fn live_tap(rig: &Rig, spool: &str) -> Command {
+    rig.command(&format!("tap --name a --read - --live --spool {spool}"))
 }
 
-fn start(rig: &mut Rig, spool: &str) -> (Job, ChildStdin, TapState) {
-    start_pipe(rig, spool, &PCAP_HEADER.map(u32::to_le_bytes).concat())
+/// Returns the tap's state once the new agent has passed some time.
+fn start(rig: &mut Rig, spool: &str) -> (Job, LivePipe, TapState) {
+    let ((tap, pipe), later_us) = (LivePipe::start(&mut live_tap(rig, spool)), wall_us() + 1_000_000);
+    (tap, pipe, wait_for_watermark(rig, later_us).taps[0].state)
+}
+
+fn wait_for_watermark(rig: &mut Rig, time_us: u64) -> Status {
+    rig.cluster
+        .wait_for("hear the agent", LIMIT, |status| status.taps[0].watermark_us > Some(time_us))
+        .unwrap()
 }
 
 /// Leaves the tap dark, and its node restarted. Both `spool` and the node remember.
@@ -181,33 +171,27 @@ fn a_mirror_stays_dark_if_its_agent_moves_while_all_nodes_restart() {
     rig.cluster.wait_for("hear the agent go on", LIMIT, goes_on).unwrap();
 }
 
-/// Frames that make a pipe regular at once, the last of them `age_s` old.
-fn regular_frames(age_s: u64, frame: impl Fn(u64) -> Vec<u8>) -> Vec<u8> {
-    let last_us = wall_us() - age_s * 1_000_000;
-    (0..40).rev().flat_map(|back_s| frame(last_us - back_s * 1_000_000)).collect()
-}
-
 #[test]
-fn a_pipe_with_only_arp_is_not_dark_after_a_restart_even_if_it_was_stuck() {
-    let mut header = PCAP_HEADER;
-    header[5] = 1;
-    let header = header.map(u32::to_le_bytes).concat();
-    let arp = |time_us| [&pcap_syn(time_us, 0)[..16], &[2; 12], &[8, 6], &[0; 26]].concat();
+fn a_pipe_with_only_its_hosts_frames_is_not_dark_after_a_restart_even_if_it_was_stuck() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let stuck = [header.clone(), regular_frames(3600, arp)].concat();
-    let (mut first, _pipe, _) = start_pipe(&mut rig, "spool", &stuck);
+    succeed(&mut rig.command("admin set --max-lag 4s"));
+    let (mut first, pipe, _) = start(&mut rig, "spool");
+    pipe.set_clock(None);
+    wait_for_watermark(&mut rig, wall_us() + 1_000_000);
     first.terminate();
-    first.succeeds();
-    let _second = start_pipe(&mut rig, "spool", &header);
+    assert!(first.succeeds().contains("no fresh frame"));
+    let _second = start(&mut rig, "spool");
     assert!(becomes_live(&mut rig));
 }
 
 #[test]
 fn a_silent_pipe_is_waited_for_as_long_as_the_clusters_max_lag_says() {
-    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let settings =
+        Config { batch: Duration::from_millis(250), max_lag: Duration::from_secs(4), ..Config::default() };
+    let mut rig = Rig::with_settings(1, &["a"], settings);
     succeed(&mut rig.command("admin set --max-lag 10m"));
-    let (_tap, mut pipe, _) = start(&mut rig, "spool");
-    pipe.write_all(&regular_frames(120, |time_us| pcap_syn(time_us, 1))).unwrap();
+    let (_tap, pipe, _) = start(&mut rig, "spool");
+    pipe.set_clock(None);
     let waits = |status: &Status| {
         let tap = &status.taps[0];
         tap.state != TapState::Missing && tap.watermark_us < Some(wall_us() - 7_000_000)
@@ -215,18 +199,55 @@ fn a_silent_pipe_is_waited_for_as_long_as_the_clusters_max_lag_says() {
     rig.cluster.wait_for("wait for the tap", LIMIT, waits).unwrap();
 }
 
+/// The watermark of a busy pipe waits at its last frame, and that time counts against `max-lag`.
+#[test]
+fn a_tap_that_is_paused_while_it_judges_a_silence_and_is_given_up_on_spools_its_packets_and_has_a_gap() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    succeed(&mut rig.command("admin set --max-lag 6s"));
+    let (_b, mut other_pipe) = LivePipe::start(&mut rig.command("tap --name b --read - --live"));
+    let (mut tap, mut pipe, _) = start(&mut rig, "spool");
+    write_busy_traffic(&mut pipe);
+    pipe.set_clock(None);
+    thread::sleep(Duration::from_secs(2));
+    tap.process.signal(Signal::STOP).unwrap();
+    let paused_us = wall_us();
+    pipe.write_all(&pcap_syn(paused_us, 254)).unwrap();
+    other_pipe.write_all(&pcap_syn(paused_us, 255)).unwrap();
+    let has_gone_on = |status: &Status| status.committed_us > paused_us + 3_000_000;
+    let counted = rig.cluster.wait_for("give the tap up", LIMIT, has_gone_on).unwrap().totals.packets;
+    tap.process.signal(Signal::CONT).unwrap();
+    pipe.set_clock(Some(0));
+    let is_answered = |status: &Status| {
+        status.taps[0].books.as_ref().is_some_and(|books| books.counted + books.refused == 251)
+    };
+    rig.cluster.wait_for("answer every packet", LIMIT, is_answered).unwrap();
+    tap.terminate();
+    let books = tap.succeeds();
+    let refused = printed_counter(&books, "refused");
+    assert_eq!((printed_counter(&books, "counted"), refused), (counted - 1, 252 - counted));
+
+    let (records, spooled) = (rig.wait_for_export(counted), rig.dir.path().join("spooled"));
+    succeed(crosstap("analyze --out").arg(&spooled).arg(rig.dir.path().join("spool")));
+    let spooled = read(&spooled, &mut Labels::default());
+    assert_eq!((sightings(&records), sightings(&spooled)), (counted, refused));
+    let of_port =
+        |records: &[Record], port: u16| records.iter().find(|it| it.client.port() == 1024 + port).cloned();
+    assert!(of_port(&records, 254).is_none() && of_port(&spooled, 254).is_some());
+    assert!(of_port(&records, 255).unwrap().partial_reasons.contains(PartialReason::TapGap));
+}
+
 #[test]
 fn the_time_after_a_pipes_backlog_is_a_gap_since_its_tool_may_have_dropped_frames() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     succeed(&mut rig.command("admin set --max-lag 10m"));
     let (_tap, mut pipe, _) = start(&mut rig, "spool");
-    pipe.write_all(&regular_frames(0, |time_us| pcap_syn(time_us, 1))).unwrap();
-    // It is clear of the gaps that those frames and the tap's start have made.
-    thread::sleep(IDLE_TIMEOUT + Duration::from_secs(2));
+    wait_past_lead_in(&mut rig);
+    pipe.set_clock(None);
     let held_up = pcap_syn(wall_us(), 2);
     thread::sleep(Duration::from_secs(4));
     pipe.write_all(&[held_up, pcap_syn(wall_us(), 3)].concat()).unwrap();
-    let records = rig.wait_for_export(41);
+    pipe.set_clock(Some(0));
+    let records = rig.wait_for_export(2);
     let record = records.iter().find(|record| record.client.port() == 1026).unwrap();
     assert_eq!(record.missing_taps.len(), 1);
 }
@@ -317,50 +338,61 @@ fn pcapng_block(kind: u32, words: &[u32], rest: &[u8]) -> Vec<u8> {
     head.chain(rest.iter().copied()).chain(len.to_le_bytes()).collect()
 }
 
-#[test]
-fn drops_in_a_live_pipes_statistics_are_counted_and_are_a_gap_though_no_frame_follows() {
-    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
+/// A live agent whose pcapng pipe has so many interfaces, and has yet to give a frame.
+fn start_pcapng(rig: &mut Rig, interfaces: usize) -> (Job, ChildStdin) {
+    let mut tap = Job::start(live_tap(rig, "spool").stdin(Stdio::piped()));
     let mut pipe = tap.process.take_stdin().unwrap();
     let section = pcapng_block(0x0a0d_0d0a, &[0x1a2b_3c4d, 1, u32::MAX, u32::MAX], &[]);
-    pipe.write_all(&[section, pcapng_block(1, &[101, 0], &[])].concat()).unwrap();
-    wait_past_lead_in(&mut rig);
-    let now_us = wall_us();
-    let syn = pcapng_block(6, &[0, (now_us >> 32) as u32, now_us as u32, 40, 40], &pcap_syn(0, 1)[16..]);
-    // Their time is in January 1970.
-    let statistics = pcapng_block(5, &[0, 0, 1, 0x0008_0005, 7, 0, 0], &[]);
-    pipe.write_all(&[syn, statistics].concat()).unwrap();
-    assert_eq!(rig.wait_for_export(1)[0].missing_taps.len(), 1);
-    let has_counted =
-        |status: &Status| status.taps[0].books.as_ref().is_some_and(|books| books.capture_drops == Some(7));
-    rig.cluster.wait_for("hear of the drops", LIMIT, has_counted).unwrap();
+    pipe.write_all(&[section, pcapng_block(1, &[101, 0], &[]).repeat(interfaces)].concat()).unwrap();
+    wait_for_watermark(rig, 0);
+    (tap, pipe)
 }
 
-/// An open bug: see journal/bugs/drop-count-among-interfaces.md.
+fn pcapng_syn(interface: u32, port: u8, options: &[u32]) -> Vec<u8> {
+    let (now_us, mut rest) = (wall_us(), pcap_syn(0, port).split_off(16));
+    rest.extend(options.iter().flat_map(|word| word.to_le_bytes()));
+    pcapng_block(6, &[interface, (now_us >> 32) as u32, now_us as u32, 40, 40], &rest)
+}
+
+/// Twice a second, each of the interfaces gives the SYN of the next of `ports`.
+fn write_syns(pipe: &mut ChildStdin, interfaces: Range<u32>, ports: Range<u8>) {
+    for port in ports {
+        interfaces.clone().for_each(|interface| pipe.write_all(&pcapng_syn(interface, port, &[])).unwrap());
+        thread::sleep(Duration::from_millis(500));
+    }
+}
+
+/// Whether the records of these ports are all there, and all have a gap.
+fn all_have_a_gap(records: &[Record], ports: Range<u16>) -> bool {
+    ports.into_iter().all(|port| {
+        let record = records.iter().find(|record| record.client.port() == 1024 + port);
+        record.is_some_and(|record| record.partial_reasons.contains(PartialReason::TapGap))
+    })
+}
+
 #[test]
-#[should_panic(expected = "a record from the time of the drops is whole")]
+fn drops_in_a_live_pipes_statistics_are_counted_and_reach_back_to_the_statistics_before() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let (_tap, mut pipe) = start_pcapng(&mut rig, 1);
+    // Their time is in January 1970.
+    let statistics = |dropped| pcapng_block(5, &[0, 0, 1, 0x0008_0005, dropped, 0, 0], &[]);
+    write_syns(&mut pipe, 0..1, 0..8);
+    pipe.write_all(&statistics(0)).unwrap();
+    write_syns(&mut pipe, 0..1, 8..24);
+    pipe.write_all(&statistics(7)).unwrap();
+    let has_counted =
+        |status: &Status| status.taps[0].books.as_ref().is_some_and(|books| books.capture_drops == Some(7));
+    rig.cluster.wait_for("hear of the drops, though no frame follows", LIMIT, has_counted).unwrap();
+    assert!(all_have_a_gap(&rig.wait_for_export(24), 8..24));
+}
+
+#[test]
 fn a_live_frames_drop_count_reaches_back_to_its_own_interfaces_last_frame() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let section = pcapng_block(0x0a0d_0d0a, &[0x1a2b_3c4d, 1, u32::MAX, u32::MAX], &[]);
-    let interface = pcapng_block(1, &[101, 0], &[]);
-    let (_tap, mut pipe, _) =
-        start_pipe(&mut rig, "spool", &[section, interface.clone(), interface].concat());
-    let mut write_syn = |interface: u32, port: u8, options: &[u32]| {
-        let (now_us, mut rest) = (wall_us(), pcap_syn(0, port).split_off(16));
-        rest.extend(options.iter().flat_map(|word| word.to_le_bytes()));
-        let words = [interface, (now_us >> 32) as u32, now_us as u32, 40, 40];
-        pipe.write_all(&pcapng_block(6, &words, &rest)).unwrap();
-    };
-    write_syn(0, 0, &[]);
-    // Three chances, so that a gap from a stall of this machine cannot hide the bug.
-    for port in 1..=3 {
-        rig.wait_for_export(port.into());
-        write_syn(1, port, &[]);
-    }
-    rig.wait_for_export(4);
-    write_syn(0, 4, &[0x0008_0004, 7, 0, 0]);
-    let is_whole = |record: &crosstap_record::Record| {
-        (1025..=1027).contains(&record.client.port()) && record.missing_taps.is_empty()
-    };
-    assert!(!rig.wait_for_export(5).iter().any(is_whole), "a record from the time of the drops is whole");
+    let (_tap, mut pipe) = start_pcapng(&mut rig, 2);
+    write_syns(&mut pipe, 0..2, 0..8);
+    write_syns(&mut pipe, 1..2, 8..24);
+    pipe.write_all(&pcapng_syn(0, 24, &[0x0008_0004, 7, 0, 0])).unwrap();
+    write_syns(&mut pipe, 0..2, 25..35);
+    assert!(all_have_a_gap(&rig.wait_for_export(33), 8..24), "a record from the time of the drops is whole");
 }

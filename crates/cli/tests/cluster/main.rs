@@ -14,6 +14,7 @@ mod holding;
 mod lab;
 mod links;
 mod live;
+mod live_pipe;
 mod missing_taps;
 mod monitoring;
 mod moved_sink;

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use crosstap_agent::wall_us;
@@ -13,6 +12,7 @@ use serde_json::{Value, json};
 
 use crate::harness::*;
 use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::live_pipe::LivePipe;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// 2026-01-01 00:00.
@@ -60,13 +60,8 @@ fn a_gap_is_reported_to_the_second() {
 #[test]
 fn a_stopped_tap_needs_no_retiring_and_a_retired_one_is_still_named() {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
-    let [(_a, mut pipe), (mut b, _pipe)] = ["a", "b"].map(|name| {
-        let mut tap =
-            Job::start(rig.command(&format!("tap --name {name} --live --read -")).stdin(Stdio::piped()));
-        let mut pipe = tap.process.take_stdin().unwrap();
-        pipe.write_all(&pcap(std::iter::empty(), 0)).unwrap();
-        (tap, pipe)
-    });
+    let [(_a, mut pipe), (mut b, _pipe)] = ["a", "b"]
+        .map(|name| LivePipe::start(&mut rig.command(&format!("tap --name {name} --live --read -"))));
     let all_live = |status: &Status| status.taps.iter().all(|tap| tap.state == TapState::Live);
     rig.cluster.wait_for("hear its taps", LIMIT, all_live).unwrap();
     b.terminate();
@@ -96,13 +91,8 @@ fn a_stalled_tap_has_a_gap_up_to_the_order_that_retires_it() {
     let [batch, max_lag] = [250, 600_000].map(Duration::from_millis);
     let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
     let rig = &mut Rig::with_settings(1, &["a", "b"], settings);
-    let [_a, (mut b, _pipe)] = ["a", "b"].map(|name| {
-        let mut tap =
-            Job::start(rig.command(&format!("tap --name {name} --live --read -")).stdin(Stdio::piped()));
-        let mut pipe = tap.process.take_stdin().unwrap();
-        pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
-        (tap, pipe)
-    });
+    let [_a, (mut b, _pipe)] = ["a", "b"]
+        .map(|name| LivePipe::start(&mut rig.command(&format!("tap --name {name} --live --read -"))));
     let is_fed = |status: &Status| status.committed_us > 0 && status.taps[1].watermark_us.is_some();
     rig.cluster.wait_for("commit", LIMIT, is_fed).unwrap();
     b.process.signal(Signal::STOP).unwrap();

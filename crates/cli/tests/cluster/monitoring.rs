@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use crosstap_agent::wall_us;
@@ -13,6 +13,7 @@ use crosstap_testkit::find_program;
 
 use crate::harness::{Job, LIMIT, Rig, crosstap, succeed};
 use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::live_pipe::LivePipe;
 
 fn packaging(file: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging").join(file)
@@ -109,14 +110,12 @@ fn a_node_without_a_vote_or_a_shard_fails_its_health_check_while_shards_are_stop
 #[test]
 fn a_tap_with_no_packet_counted_and_a_full_spool_shows_everywhere() {
     let mut rig = Rig::start(1, &["a"], Duration::from_secs(18));
-    let mut tap = Job::start(
-        rig.command("tap --name a --read - --live --spool spool --spool-size 1").stdin(Stdio::piped()),
-    );
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let (_tap, mut pipe) =
+        LivePipe::start(&mut rig.command("tap --name a --read - --live --spool spool --spool-size 1"));
     rig.cluster.wait_for("hear its tap", LIMIT, |status| status.taps[0].state == TapState::Live).unwrap();
     await_reply(&rig, 0, "/health/data", "200 OK");
 
+    pipe.set_clock(None);
     let all_refused = rig.cluster.wait_for("notice the refusals", LIMIT, |status| {
         pipe.write_all(&pcap_syn(wall_us() + 86_400_000_000, 1)).unwrap();
         status.taps[0].all_refused

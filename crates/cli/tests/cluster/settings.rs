@@ -1,7 +1,6 @@
 //! Settings that change while the cluster runs, and what the configuration file has to say about them.
 
 use std::io::Write;
-use std::process::Stdio;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -10,7 +9,8 @@ use crosstap_protocol::status::{SettingsStatus, Status};
 use crosstap_timing::SECOND;
 
 use crate::harness::*;
-use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::live::pcap_syn;
+use crate::live_pipe::LivePipe;
 
 fn settings(rig: &mut Rig) -> SettingsStatus {
     rig.cluster.wait_for("be ready", LIMIT, |status| status.ready).unwrap().settings
@@ -67,11 +67,12 @@ fn the_file_counts_until_a_setting_is_set() {
 #[test]
 fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     let mut rig = Rig::start(3, &["a"], Duration::from_secs(1));
-    let mut tap = Job::start(rig.command("tap --name a --read -").stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&[PCAP_HEADER.map(u32::to_le_bytes).concat(), pcap_syn(wall_us(), 0)].concat()).unwrap();
+    let (_tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read -"));
+    pipe.write_all(&pcap_syn(wall_us(), 0)).unwrap();
     rig.wait_for_export(1);
 
+    // A control frame could pass the times of the next two.
+    pipe.set_clock(None);
     succeed(&mut rig.command("admin set --idle-timeout 1h"));
     let from_us = settings(&mut rig).from_us;
     // Each of these waits for its own time. The first is overdue when the change comes, and the second not.
@@ -79,6 +80,7 @@ fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
         thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
         pipe.write_all(&pcap_syn(time_us, port)).unwrap();
     }
+    pipe.set_clock(Some(0));
     let is_past = |status: &Status| status.committed_us > from_us + 3 * SECOND;
     assert_eq!(rig.cluster.wait_for("go on", LIMIT, is_past).unwrap().totals.records, 2);
 

@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::net::TcpListener;
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use crosstap_config::{Config, NodeEntry};
@@ -11,7 +10,8 @@ use crosstap_protocol::status::{Status, TapState};
 use rustix::process::Signal;
 
 use crate::harness::*;
-use crate::live::{PCAP_HEADER, pcap_syn};
+use crate::live::pcap_syn;
+use crate::live_pipe::LivePipe;
 
 fn start(nodes: usize) -> Rig {
     Rig::start(nodes, &[""; 0], Duration::from_secs(1))
@@ -180,9 +180,7 @@ fn move_only_node(rig: &mut Rig) -> Job {
 #[test]
 fn a_running_agent_follows_the_only_node_to_the_address_in_its_file() {
     let mut rig = Rig::start(1, &["a"], Duration::from_secs(1));
-    let mut tap = Job::start(rig.command("tap --name a --read - --live").stdin(Stdio::piped()));
-    let mut pipe = tap.process.take_stdin().unwrap();
-    pipe.write_all(&PCAP_HEADER.map(u32::to_le_bytes).concat()).unwrap();
+    let (_tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
     wait(&mut rig, "hear its tap", |status| status.taps[0].state == TapState::Live);
     let _node = move_only_node(&mut rig);
     pipe.write_all(&pcap_syn(crosstap_agent::wall_us(), 1)).unwrap();

@@ -385,15 +385,12 @@ fn a_tap_whose_source_makes_it_trail_is_waited_for_as_long_as_any_other_and_no_l
     }
 }
 
-/// An open bug: see journal/bugs/quiet-pipe-has-less-than-max-lag.md.
+/// Waiting longer would cut the busy connections of every other tap.
 #[test]
-#[should_panic(expected = "the hold counts against max-lag")]
-fn a_tap_that_is_paused_while_it_judges_a_silence_is_waited_for_as_long_as_any_other() {
-    assert_eq!(
-        vote_after_hold_and_pause_ms(3 * SECOND, 0, 3000, 29_500),
-        None,
-        "the hold counts against max-lag"
-    );
+fn the_time_for_which_a_tap_has_judged_a_silence_counts_against_max_lag() {
+    assert_eq!(vote_after_hold_and_pause_ms(0, 0, 3000, 20_000), None);
+    let patience_ms = |held_ms| vote_after_hold_and_pause_ms(0, 0, held_ms, 60_000).unwrap();
+    assert!((2000..=4000).contains(&(patience_ms(0) - patience_ms(3000))));
 }
 
 #[test]

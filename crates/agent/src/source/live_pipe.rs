@@ -1,0 +1,179 @@
+//! Follows a pipe from a running capture tool.
+
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use crosstap_capture::{Notice, Origin, Repair};
+use crosstap_clock::wall_us;
+use crosstap_packet::Frame;
+use parking_lot::Mutex;
+
+use super::Slicing;
+use super::holdback::Holdback;
+use super::live::LiveFeed;
+use super::pipe_pace::{Doubt, PIPE_DELAY_US, PipePace, Progress};
+use super::recording::Capture;
+use crate::shared::Shared;
+
+const ROUND: Duration = Duration::from_millis(20);
+
+/// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
+pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
+    let mut feed = LiveFeed::start(shared, slicing, pipe.first_us().unwrap_or_else(wall_us));
+    tracing::warn!(
+        tap = shared.name,
+        "a pipe may not tell in time what its capture drops, so records may lack packets without being partial; \
+         use --interface if you can"
+    );
+    if pipe.may_have_statistics() {
+        feed.holdback = Holdback::new(PIPE_DELAY_US);
+    }
+    // It is empty once the feed is closed.
+    let slot = Arc::new(Mutex::new(Some(LivePipe::new(feed, slicing, wall_us()))));
+    let (reader_slot, notices_slot) = (Arc::clone(&slot), Arc::clone(&slot));
+    pipe.listen(Box::new(move |notice| {
+        if let Some(live) = &mut *notices_slot.lock() {
+            live.handle_notice(notice, wall_us());
+        }
+    }));
+    let reader = std::thread::spawn(move || {
+        pipe.read(|frame, repair, origin| {
+            reader_slot.lock().as_mut().map(|live| live.handle_frame(frame, repair, origin)).is_some()
+        })
+    });
+    while !reader.is_finished() && shared.sleep(ROUND).is_ok() {
+        let Some(live) = &mut *slot.lock() else { break };
+        live.feed.check_clocks();
+        live.handle_round(wall_us());
+    }
+    let ended = reader.is_finished();
+    let live = slot.lock().take();
+    let obstacle = live.as_ref().and_then(|live| live.feed.search.obstacle());
+    live.into_iter().for_each(LivePipe::close);
+    if ended {
+        tracing::warn!(
+            tap = shared.name,
+            "the live input has ended; reports name this tap as missing until it is back"
+        );
+        reader.join().expect("the pipe's reader panicked")?;
+        if let Some(obstacle) = obstacle {
+            anyhow::bail!("no TCP could be read from the pipe: {obstacle}");
+        }
+    }
+    Ok(())
+}
+
+struct LivePipe {
+    feed: LiveFeed,
+    pace: PipePace,
+    /// The interfaces' labels, by number.
+    labels: Vec<String>,
+    /// What the operator was last told.
+    doubt: Option<Doubt>,
+}
+
+impl LivePipe {
+    fn new(feed: LiveFeed, slicing: &Slicing, now_us: u64) -> LivePipe {
+        let pace = PipePace::new(slicing.step_us, slicing.max_skew_us, slicing.max_lag_us, now_us);
+        LivePipe { feed, pace, labels: Vec::new(), doubt: None }
+    }
+
+    #[inline]
+    fn handle_frame(&mut self, frame: &Frame, repair: Repair, origin: Origin) {
+        let feed = &mut self.feed;
+        // Undoes the reader's repair of clock steps, because the guard has to see them.
+        let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
+        if feed.guard.is_ahead(frame.time_us) {
+            feed.check_clocks();
+        }
+        if repair.after_gap {
+            feed.guard.declare_gap(frame.time_us.saturating_add(1));
+        }
+        feed.push(&frame, repair.restamped);
+        if let Some(stamp_us) = origin.stamp_us.filter(|&us| !feed.guard.is_ahead(us)) {
+            self.pace.handle_frame(origin.interface as usize, stamp_us);
+        }
+    }
+
+    fn handle_notice(&mut self, notice: Notice, now_us: u64) {
+        match notice {
+            Notice::Interface(label) => {
+                self.labels.push(label);
+                self.pace.handle_interfaces(self.labels.len());
+            }
+            Notice::DropsBeforeFrame(frames) => self.handle_drops(frames, now_us),
+            Notice::Statistics { interface, frames } => {
+                self.handle_drops(frames, now_us);
+                if !self.pace.handle_statistics(interface as usize, now_us) && frames > 0 {
+                    tracing::warn!(
+                        tap = self.feed.shared.name,
+                        "its capture tells of {frames} dropped frames too late; records that have closed may lack \
+                         packets without being partial"
+                    );
+                }
+            }
+        }
+    }
+
+    /// The drops lie after their interface's last frame or statistics, and the batches from there on are still held.
+    fn handle_drops(&mut self, frames: u64, now_us: u64) {
+        let before = self.feed.capture_drops.unwrap_or(0);
+        let total = *self.feed.capture_drops.insert(before.saturating_add(frames));
+        if frames > 0 {
+            self.feed.handle_loss(now_us);
+        }
+        if total.checked_ilog2() > before.checked_ilog2() {
+            let tap = &self.feed.shared.name;
+            tracing::warn!(tap, "its capture has dropped {total} frames so far, which are gaps");
+        }
+    }
+
+    fn handle_round(&mut self, now_us: u64) {
+        let LivePipe { feed, pace, .. } = self;
+        pace.max_lag_us = feed.shared.state.lock().max_lag_us.unwrap_or(pace.max_lag_us);
+        let Progress { vouched_us, reached_us, doubt } = pace.handle_round(now_us, feed.guard.is_busy());
+        if doubt.is_some() {
+            feed.handle_loss(now_us);
+        }
+        feed.is_stuck =
+            matches!(doubt, Some((Doubt::Overdue, _))) && feed.guard.last_frame_us() >= pace.fresh_us();
+        feed.holdback.handle_time(now_us, vouched_us);
+        feed.advance(reached_us);
+        self.report(doubt);
+    }
+
+    fn report(&mut self, doubt: Option<(Doubt, usize)>) {
+        let (tap, kind) = (&self.feed.shared.name, doubt.map(|(kind, _)| kind));
+        if std::mem::replace(&mut self.doubt, kind) == kind {
+            return;
+        }
+        let source = |number: usize| match &self.labels[..] {
+            [] | [_] => "its pipe".into(),
+            labels => format!("interface {} of its pipe", labels[number]),
+        };
+        match doubt {
+            Some((Doubt::OldFrames, number)) => tracing::warn!(
+                tap,
+                "{} gives frames that are older than max-skew allows, which is a gap; is their clock behind, or does \
+                 the tool hold them back (use tcpdump -U --immediate-mode)?",
+                source(number)
+            ),
+            Some((Doubt::Overdue, number)) => tracing::warn!(
+                tap,
+                "{} has given no fresh frame for nearly max-lag, which is a gap; is its capture stuck? If its link is \
+                 quiet, let control frames through the capture filter, or use --interface",
+                source(number)
+            ),
+            None => tracing::info!(tap, "its pipe's frames are fresh again"),
+        }
+    }
+
+    /// No frame will vouch for what has yet to leave.
+    fn close(mut self) {
+        self.feed.guard.handle_late_loss();
+        self.feed.close();
+    }
+}

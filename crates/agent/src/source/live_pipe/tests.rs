@@ -1,0 +1,271 @@
+//! A live pipe on a given clock, judged by what it delivers and by its heartbeats.
+
+use crosstap_packet::link_type;
+use crosstap_protocol::clock::{ClockGuard, Estimate, Reading};
+use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ToNode};
+use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
+use crosstap_slice::{Sharding, StepRoom};
+use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
+use tempfile::NamedTempFile;
+
+use super::*;
+use crate::history::{self, Event, History};
+
+const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+
+fn clocks(ms: u64) -> Reading {
+    Reading {
+        steady: SteadyTime::from_micros(ms * MILLISECOND),
+        wall_us: EPOCH_US + ms * MILLISECOND,
+        has_stepped: false,
+        cluster: Estimate { offset_us: EPOCH_US as i64, transit_us: 0 },
+    }
+}
+
+struct Tap {
+    pipe: LivePipe,
+    history: NamedTempFile,
+    now_ms: u64,
+}
+
+impl Tap {
+    fn start(interfaces: usize) -> Tap {
+        let (sharding, step_us, max_skew_us) = (Sharding::new([0; 16], 1), 2 * SECOND, 250 * MILLISECOND);
+        let slicing =
+            Slicing { sharding, step_us, room: StepRoom::DEFAULT, max_skew_us, max_lag_us: 24 * SECOND };
+        let hello = Hello { feed: 1, live: true, shards: 1, step_us, span: None };
+        let node = NodeAddress { name: "n1".into(), address: String::new() };
+        let buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
+        let history = NamedTempFile::new().unwrap();
+        let writer = History::open(history.path(), "a", hello).unwrap();
+        let shared = Arc::new(Shared::new("a", hello, buffer, Some(writer), max_skew_us));
+        let mut feed = LiveFeed::start(&shared, &slicing, EPOCH_US);
+        feed.guard = ClockGuard::new(slicing.sharding.clone(), step_us, max_skew_us, clocks(0), EPOCH_US);
+        let mut tap = Tap { pipe: LivePipe::new(feed, &slicing, EPOCH_US), history, now_ms: 0 };
+        (0..interfaces).for_each(|number| tap.notice(Notice::Interface(number.to_string())));
+        tap
+    }
+
+    fn notice(&mut self, notice: Notice) {
+        self.pipe.handle_notice(notice, clocks(self.now_ms).wall_us);
+    }
+
+    /// A new connection's SYN arrives.
+    fn frame(&mut self, interface: u32, stamp_ms: u64) {
+        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+        let rest = [0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
+        let data = &[&ip[..], &(stamp_ms as u16).to_be_bytes(), &rest].concat();
+        let frame =
+            Frame { time_us: clocks(stamp_ms).wall_us, link_type: link_type::RAW, wire_len: 40, data };
+        self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
+        self.pipe.handle_frame(
+            &frame,
+            Repair::default(),
+            Origin { interface, stamp_us: Some(frame.time_us) },
+        );
+    }
+
+    /// Runs rounds. Before each, `arrive` gets its time.
+    fn run(&mut self, until_ms: u64, mut arrive: impl FnMut(&mut Tap, u64)) {
+        while self.now_ms < until_ms {
+            self.now_ms += ROUND.as_millis() as u64;
+            self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
+            arrive(self, self.now_ms);
+            self.pipe.handle_round(clocks(self.now_ms).wall_us);
+        }
+    }
+
+    fn rest(&mut self, until_ms: u64) {
+        self.run(until_ms, |_, _| ());
+    }
+
+    /// The first interface gives frames that are `age_ms` old.
+    fn flow(&mut self, until_ms: u64, every_ms: u64, age_ms: u64) {
+        self.run(until_ms, |tap, ms| {
+            if ms.is_multiple_of(every_ms) {
+                tap.frame(0, ms - age_ms);
+            }
+        });
+    }
+
+    fn watermark_ms(&self) -> u64 {
+        (self.pipe.feed.shared.state.lock().buffer.captured_us() - EPOCH_US) / MILLISECOND
+    }
+
+    /// The first of a new link.
+    fn heartbeat(&self) -> Heartbeat {
+        let buffer = &mut self.pipe.feed.shared.state.lock().buffer;
+        buffer.handle_connected(0);
+        let mut messages = std::iter::from_fn(|| buffer.poll_transmit(0, crosstap_clock::steady()));
+        let beat = |message| if let ToNode::Heartbeat(beat) = message { Some(beat) } else { None };
+        messages.find_map(beat).expect("a heartbeat is due")
+    }
+
+    /// The span in milliseconds, whether it is lossy, and the packets of each batch that has left since the start.
+    fn batches(&self) -> Vec<(u64, u64, bool, u32)> {
+        let ms = |time_us: u64| time_us.saturating_sub(EPOCH_US) / MILLISECOND;
+        let batch = |line: history::Line| match line.event {
+            Event::Pushed { from_us, to_us, lossy, slices, .. } if to_us > EPOCH_US => {
+                Some((ms(from_us), ms(to_us), lossy, slices.iter().map(|slice| slice.1).sum()))
+            }
+            _ => None,
+        };
+        history::read(self.history.path()).unwrap().into_iter().filter_map(batch).collect()
+    }
+
+    fn gaps_ms(&self) -> Vec<(u64, u64)> {
+        let batches = self.batches();
+        let runs = batches.chunk_by(|a, b| a.2 == b.2).filter(|run| run[0].2);
+        runs.map(|run| (run[0].0, run[run.len() - 1].1)).collect()
+    }
+}
+
+#[test]
+fn a_sparse_or_young_pipe_that_stalls_is_waited_for_and_then_has_a_gap() {
+    for (until_ms, every_ms) in [(60_000, 6000), (20_000, 1000), (40_000, 500)] {
+        let mut tap = Tap::start(1);
+        tap.flow(until_ms, every_ms, 0);
+        tap.rest(until_ms + 21_000);
+        assert_eq!((tap.watermark_ms(), tap.gaps_ms()), (until_ms, vec![]));
+        assert!(!tap.heartbeat().is_dark);
+        tap.rest(until_ms + 21_020);
+        let packets: u32 = tap.batches().iter().map(|batch| batch.3).sum();
+        assert_eq!(u64::from(packets), until_ms / every_ms, "the last frame leaves within max-lag");
+        assert!(tap.heartbeat().is_dark);
+        tap.rest(until_ms + 39_980);
+        tap.flow(until_ms + 50_000, 1000, 0);
+        assert_eq!(tap.gaps_ms(), [(until_ms, until_ms + 40_000)]);
+        assert!(!tap.heartbeat().is_dark);
+    }
+}
+
+#[test]
+fn a_pipe_that_rests_for_less_than_the_cluster_waits_has_no_gap() {
+    let mut tap = Tap::start(1);
+    tap.flow(7000, 7000, 0);
+    tap.flow(100_000, 20_000, 400);
+    assert_eq!((tap.watermark_ms(), tap.gaps_ms()), (98_000, vec![]));
+}
+
+#[test]
+fn a_pipe_without_any_frame_has_a_gap_and_is_not_dark() {
+    let mut tap = Tap::start(1);
+    tap.rest(30_000);
+    assert_eq!((tap.gaps_ms(), tap.heartbeat().is_dark), (vec![(0, 28_000)], false));
+}
+
+#[test]
+fn a_slow_clock_behind_a_sparse_pipe_or_a_busy_one_is_a_gap_while_it_lasts() {
+    for (every_ms, slow_ms) in [(20, 500), (20, 1500), (1000, 700), (4000, 460), (20, 9000)] {
+        for until_ms in [20_000, 60_000] {
+            let mut tap = Tap::start(1);
+            tap.flow(12_000, every_ms, 0);
+            tap.flow(until_ms, every_ms, slow_ms);
+            tap.flow(until_ms + 20_000, 20, 0);
+            let [(10_000..=12_000, end_ms)] = tap.gaps_ms()[..] else { panic!("{:?}", tap.gaps_ms()) };
+            assert!((until_ms..=until_ms + 2000).contains(&end_ms), "{end_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_tool_that_hands_over_a_block_of_frames_each_second_makes_no_gap() {
+    let mut tap = Tap::start(1);
+    tap.run(60_000, |tap, ms| {
+        if ms.is_multiple_of(1000) {
+            (ms - 1000..ms).step_by(100).for_each(|ms| tap.frame(0, ms));
+        }
+    });
+    assert_eq!((tap.watermark_ms(), tap.gaps_ms()), (58_000, vec![]));
+}
+
+/// The tool's own buffer may have overflowed meanwhile.
+#[test]
+fn a_backlog_is_a_gap_and_keeps_its_times_whether_the_tool_or_the_agent_stalled() {
+    for (every_ms, is_agents) in [(500, false), (500, true), (20, true)] {
+        let mut tap = Tap::start(1);
+        tap.flow(10_000, every_ms, 0);
+        if is_agents {
+            tap.now_ms = 19_000;
+        }
+        tap.rest(20_000);
+        for piece_ms in [10_000..15_000, 15_000..21_000] {
+            tap.rest(tap.now_ms + 500);
+            piece_ms.step_by(every_ms as usize).for_each(|ms| tap.frame(0, ms + every_ms));
+        }
+        tap.flow(30_000, every_ms, 0);
+        assert_eq!(tap.gaps_ms(), [(10_000, 22_000)]);
+        assert!(tap.batches()[1..].iter().all(|batch| u64::from(batch.3) == 2000 / every_ms));
+    }
+}
+
+#[test]
+fn a_busy_pipes_batches_leave_at_once_and_its_silence_is_not_waited_out() {
+    let mut tap = Tap::start(1);
+    tap.flow(30_020, 20, 0);
+    assert_eq!(tap.watermark_ms(), 30_000);
+    tap.rest(36_000);
+    assert_eq!((tap.gaps_ms(), tap.heartbeat().is_dark), (vec![(30_000, 34_000)], true));
+}
+
+#[test]
+fn the_slowest_interface_sets_the_watermark_and_its_silence_or_slow_clock_is_a_gap() {
+    for last_ms in [0, 10_000] {
+        let mut tap = Tap::start(2);
+        tap.run(last_ms, |tap, ms| (0..2).for_each(|interface| tap.frame(interface, ms)));
+        tap.flow(last_ms + 18_000, 20, 0);
+        assert_eq!(tap.batches().last().map_or(0, |batch| batch.1), last_ms);
+        tap.flow(40_000, 20, 0);
+        assert_eq!(tap.gaps_ms(), [(last_ms, 40_000)]);
+    }
+    let mut tap = Tap::start(2);
+    tap.rest(1000);
+    tap.run(10_000, |tap, ms| {
+        (0..2).for_each(|interface| tap.frame(interface, ms - 700 * u64::from(interface)))
+    });
+    assert_eq!(tap.gaps_ms(), [(0, 10_000)]);
+}
+
+#[test]
+fn a_frames_drop_count_reaches_back_to_its_own_interfaces_last_frame() {
+    for (dropped, gaps_ms) in [(None, vec![]), (Some(7), vec![(10_000, 22_000)])] {
+        let mut tap = Tap::start(2);
+        let both = |tap: &mut Tap, ms| (0..2).for_each(|interface| tap.frame(interface, ms));
+        tap.run(10_000, both);
+        tap.flow(21_000, 20, 0);
+        dropped.into_iter().for_each(|frames| tap.notice(Notice::DropsBeforeFrame(frames)));
+        tap.run(30_000, both);
+        assert_eq!((tap.watermark_ms(), tap.gaps_ms()), (30_000, gaps_ms));
+    }
+}
+
+#[test]
+fn drops_in_statistics_reach_back_to_the_statistics_before() {
+    let mut tap = Tap::start(1);
+    for (until_ms, frames) in [(15_000, 0), (30_000, 0), (45_000, 7), (60_000, 0)] {
+        tap.flow(until_ms, 20, 0);
+        tap.notice(Notice::Statistics { interface: 0, frames });
+    }
+    tap.flow(61_000, 20, 0);
+    assert_eq!((tap.watermark_ms(), tap.gaps_ms()), (60_000, vec![(30_000, 46_000)]));
+}
+
+#[test]
+fn statistics_that_are_too_rare_are_waited_for_once_and_make_no_gap() {
+    let mut tap = Tap::start(1);
+    for (from_ms, watermark_ms) in [(10_000, 10_000), (70_000, 80_000)] {
+        tap.flow(from_ms, 20, 0);
+        tap.notice(Notice::Statistics { interface: 0, frames: 0 });
+        tap.flow(from_ms + 10_000, 20, 0);
+        assert_eq!(tap.watermark_ms(), watermark_ms);
+        tap.flow(from_ms + 22_000, 20, 0);
+        assert_eq!((tap.watermark_ms(), tap.gaps_ms()), (from_ms + 22_000, vec![]));
+    }
+}
+
+#[test]
+fn a_cards_heartbeats_ask_for_the_time_that_its_batches_wait_for_its_counters() {
+    let mut tap = Tap::start(1);
+    tap.pipe.feed.wait_for_counters(2500 * MILLISECOND);
+    assert_eq!(tap.heartbeat().source_delay_us, 2500 * MILLISECOND);
+}
