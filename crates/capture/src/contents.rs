@@ -22,8 +22,6 @@ pub struct Contents {
     pub dropped: Vec<Dropped>,
     /// By interface: when its capture began and ended, if its statistics say so and can be believed.
     stated_us: Vec<[Option<u64>; 2]>,
-    /// Nothing readable was left unread.
-    pub is_whole: bool,
     /// No fault ended it.
     pub ends_cleanly: bool,
     /// Its compression is damaged, so that any of its frames may be wrong.
@@ -153,7 +151,7 @@ impl Contents {
                 }
             }
             let Ok(Some(record)) = found else {
-                (contents.is_whole, contents.ends_cleanly) = (true, found.is_ok());
+                contents.ends_cleanly = found.is_ok();
                 contents.is_corrupt = matches!(found, Err(Fault::Damaged { .. })) && records.ends_corrupt();
                 break;
             };

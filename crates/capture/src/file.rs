@@ -7,7 +7,7 @@ use std::path::Path;
 use crosstap_packet::Frame;
 
 use crate::overlap::Overlap;
-use crate::records::{Record, Records, When};
+use crate::records::{Record, Records};
 use crate::sorter::{Seam, Sorting};
 use crate::timeline::{Patience, Repair, Timeline};
 use crate::{Burst, CaptureError, Fault, Listener};
@@ -33,13 +33,6 @@ pub struct CaptureFile {
     interfaces: Interfaces,
     /// By interface number, as far as is known: whether its frames are given out.
     wanted: Vec<bool>,
-    /// The frames of this file that were not.
-    unwanted: u64,
-    /// See [`CaptureFile::dropped`].
-    dropped: u64,
-    /// How many of those the caller knew of beforehand, and has made gaps for.
-    foreseen_drops: u64,
-    burst_position: usize,
     last_held: Origin,
 }
 
@@ -132,10 +125,6 @@ impl CaptureFile {
                 after_gap: false,
                 interfaces: Interfaces::All,
                 wanted: Vec::new(),
-                unwanted: 0,
-                dropped: 0,
-                foreseen_drops: 0,
-                burst_position: 0,
                 last_held: Origin::default(),
             }),
             Err(fault) => Err(CaptureError { name, fault }),
@@ -162,12 +151,6 @@ impl CaptureFile {
         self.overlap.expect_file(first_us);
     }
 
-    /// Says how many frames this unread file is known to report [dropped](Self::dropped). The frame after a
-    /// report of any more comes after a gap.
-    pub fn expect_drops(&mut self, frames: u64) {
-        self.foreseen_drops = frames;
-    }
-
     /// Calls `listener` as soon as an interface or drops are read of, though no frame may follow for long.
     pub fn listen(&mut self, listener: Listener) {
         self.records.listen(listener);
@@ -186,8 +169,8 @@ impl CaptureFile {
     /// out once.
     pub fn go_on_with(&mut self, next: CaptureFile, after_gap: bool) {
         (self.name, self.records, self.seam) = (next.name, next.records, Seam::NextFile);
-        (self.input_ended, self.wanted, self.unwanted, self.dropped) = (false, Vec::new(), 0, 0);
-        (self.foreseen_drops, self.timeline.sorting) = (next.foreseen_drops, next.timeline.sorting);
+        (self.input_ended, self.wanted) = (false, Vec::new());
+        self.timeline.sorting = next.timeline.sorting;
         self.after_gap |= after_gap;
         self.overlap.change_file();
     }
@@ -232,18 +215,7 @@ impl CaptureFile {
     pub fn burst(&mut self) -> Option<Burst<'_>> {
         let is_plain = self.seam == Seam::None && matches!(self.interfaces, Interfaces::All);
         let passage = self.timeline.passage().filter(|_| is_plain)?;
-        self.burst_position = self.records.position();
         Some(Burst::new(self.records.all_buffered(), passage))
-    }
-
-    /// Once more, the frames that a burst has just given out, with the same correction.
-    #[inline(always)]
-    pub fn last_burst(&self, offset_us: i64) -> impl Iterator<Item = Frame<'_>> {
-        let shift_us = self.repair().shift_us.wrapping_add_signed(-offset_us);
-        self.records.taken_since(self.burst_position).map(move |(record, data)| {
-            let Record { time_us, link_type, wire_len, .. } = record;
-            Frame { time_us: time_us.unwrap_or(0).wrapping_add(shift_us), link_type, wire_len, data }
-        })
     }
 
     /// The time of the frame last given out.
@@ -272,22 +244,6 @@ impl CaptureFile {
         self.timeline.usual_silence_us()
     }
 
-    /// How many of the wanted interfaces' frames have been read from the current file. Some may still be held.
-    pub fn frames(&self) -> u64 {
-        self.records.frames() - self.unwanted
-    }
-
-    /// The frames that the current file has so far reported dropped after their time had passed: in statistics, or
-    /// with a frame of one of several interfaces.
-    pub fn dropped(&self) -> u64 {
-        self.dropped
-    }
-
-    /// How many interfaces the current file has described so far.
-    pub fn described_interfaces(&self) -> usize {
-        self.records.interfaces().count()
-    }
-
     fn is_wanted(&mut self, interface: u32) -> bool {
         for number in self.wanted.len() as u32..=interface {
             self.wanted.push(self.interfaces.contains(&self.records.interfaces().label(number)));
@@ -301,7 +257,6 @@ impl CaptureFile {
             && !self.is_wanted(record.interface)
         {
             self.records.take(&record);
-            self.unwanted += 1;
         }
     }
 
@@ -324,17 +279,10 @@ impl CaptureFile {
         if self.records.headers() > headers {
             self.seam = self.seam.max(Seam::Header);
         }
-        for drops in Vec::from_iter(self.records.drain_drops()) {
-            if drops.when != When::BeforeRecord && self.is_wanted(drops.interface) {
-                self.dropped = self.dropped.saturating_add(drops.frames);
-                self.after_gap |= drops.frames > 0 && self.dropped > self.foreseen_drops;
-            }
-        }
+        // A file's statistics are known from its first reading, and a pipe's go to the listener.
+        self.records.drain_drops().for_each(drop);
         match found {
             Ok(Some(record)) if self.is_wanted(record.interface) => {
-                if self.described_interfaces() > 1 {
-                    self.dropped = self.dropped.saturating_add(record.dropped.into());
-                }
                 self.last_held = Origin::of(&record);
                 let bytes = self.records.take(&record);
                 if !self.overlap.repeats(&record, bytes) {
@@ -342,10 +290,7 @@ impl CaptureFile {
                     self.timeline.hold(&record, bytes, std::mem::take(&mut self.seam), after_gap);
                 }
             }
-            Ok(Some(record)) => {
-                self.records.take(&record);
-                self.unwanted += 1;
-            }
+            Ok(Some(record)) => _ = self.records.take(&record),
             Ok(None) => self.input_ended = true,
             Err(fault) => (self.input_ended, self.after_gap, self.fault) = (true, true, Some(fault)),
         }

@@ -11,12 +11,16 @@ const MARK_BYTES: usize = 16 << 10;
 /// back this often, and at least once in so many frames.
 const MIN_TURNS: u64 = 3;
 const FRAMES_PER_TURN: u64 = 1000;
+/// The middle frame is picked from no more than this many, which are evenly spaced.
+const MAX_SAMPLES: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Order {
     pub frames: u64,
     /// The highest timestamp.
     pub last_us: u64,
+    /// The timestamp of a frame near the middle. Unlike a mean, it is not moved by a wild one.
+    pub middle_us: u64,
     /// What a sorter must hold to put every frame in its place. Zero if they are all in order.
     pub late_bytes: usize,
     leaps_back: u64,
@@ -38,6 +42,9 @@ pub(crate) struct OrderFinder {
     /// The highest timestamp before each of the latest [`MARK_BYTES`] began, and the bytes until then.
     marks: VecDeque<(u64, usize)>,
     next_mark_bytes: usize,
+    samples_us: Vec<u64>,
+    /// A frame is a sample if its number has none of these bits.
+    sample_mask: u64,
 }
 
 impl OrderFinder {
@@ -48,11 +55,24 @@ impl OrderFinder {
         }
         (self.order.frames, self.bytes) = (self.order.frames + 1, self.bytes + held_bytes(len));
         let Some(time_us) = time_us.filter(|&time_us| time_us > 0) else { return };
+        if self.order.frames & self.sample_mask == 0 {
+            self.sample(time_us);
+        }
         if time_us < self.order.last_us {
             self.add_late(time_us);
             self.order.leaps_back += u64::from(time_us + JUMP_US < self.previous_us && is_tcp());
         }
         (self.order.last_us, self.previous_us) = (self.order.last_us.max(time_us), time_us);
+    }
+
+    #[cold]
+    fn sample(&mut self, time_us: u64) {
+        self.samples_us.push(time_us);
+        self.order.middle_us = self.samples_us[self.samples_us.len() / 2];
+        if self.samples_us.len() == MAX_SAMPLES {
+            self.samples_us = self.samples_us.iter().skip(1).step_by(2).copied().collect();
+            self.sample_mask = self.sample_mask << 1 | 1;
+        }
     }
 
     #[cold]

@@ -21,8 +21,6 @@ pub struct Sorting {
 
 impl Sorting {
     pub(crate) const UNPREPARED: Sorting = Sorting { max_bytes: MAX_HELD_BYTES, holds_always: false };
-    /// For a stream that could not be looked through.
-    pub const ANYTHING: Sorting = Sorting { max_bytes: MAX_HELD_BYTES, holds_always: true };
 
     /// See [`Order::late_bytes`](crate::Order::late_bytes).
     pub fn of(late_bytes: usize) -> Sorting {

@@ -7,7 +7,7 @@ use crosstap_capture::{CaptureFile, Repair};
 use crosstap_packet::{Frame, Parsed};
 use crosstap_slice::{Batcher, Cutter, Feed};
 
-use crate::input::{Input, SMALL_BYTES};
+use crate::input::SMALL_BYTES;
 use crate::packets::Packets;
 use crate::tap::CapturedTap;
 
@@ -68,7 +68,7 @@ impl<C: Cutter> Attempt<C> {
 
     pub fn start(reader: &impl EarlyReader<Cutter = C>, tap: &CapturedTap) -> Attempt<C> {
         let is_plain = matches!(&tap.files[..], [file]
-            if file.is_repeatable() && !file.head.lacks_clock && file.contents.dropped.is_empty()
+            if !file.head.lacks_clock && file.contents.dropped.is_empty()
                 && !file.contents.order_of(&tap.interfaces).has_two_clocks());
         Attempt { feed: is_plain.then(|| reader.start(tap)).flatten(), ..Attempt::without_feed() }
     }
@@ -96,13 +96,9 @@ impl<C: Cutter> Attempt<C> {
         self.feed = None;
     }
 
-    /// The file has ended without a fault. The real reading would report anything that its start did not show.
-    pub fn handle_end(&mut self, file: &Input, capture: &CaptureFile) {
-        let has_surprises = capture.has_restarted()
-            || capture.dropped() > 0
-            || capture.described_interfaces() > file.contents.interfaces.len().max(1);
-        let end = EarlyEnd { last_us: capture.last_us() };
-        self.end = (!has_surprises).then_some(end);
+    /// The file has ended without a fault. A restart is left for the real reading to report.
+    pub fn handle_end(&mut self, capture: &CaptureFile) {
+        self.end = (!capture.has_restarted()).then(|| EarlyEnd { last_us: capture.last_us() });
     }
 
     pub fn finish<R: EarlyReader<Cutter = C>>(self, reader: &R, tap: &CapturedTap) -> Early<R::Output> {

@@ -8,12 +8,12 @@ use crosstap_capture::{CaptureFile, Interfaces, MAX_OVERLAP_US};
 use rayon::prelude::*;
 
 use crate::arguments::List;
-use crate::clocks;
 use crate::input::Input;
 use crate::names::{self, Numbered};
 use crate::tap::CapturedTap;
+use crate::{clocks, overlaps};
 
-type Files = Vec<Arc<Input>>;
+pub type Files = Vec<Arc<Input>>;
 
 /// With more interfaces than this, a file is copied apart, instead of being read by each.
 const MAX_READERS: usize = 16;
@@ -48,12 +48,12 @@ pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: i64) -> anyhow::Result<
     }
     grouper.warn_of_successors(&taps);
     for (name, files) in named {
-        taps.push(CapturedTap::new(name, without_copies(files)?, Interfaces::All, true));
+        taps.push(CapturedTap::new(name, without_copies(files)?, Interfaces::All));
     }
     taps.sort_by(|a, b| a.name.cmp(&b.name));
     match taps.windows(2).find(|pair| pair[0].name == pair[1].name) {
         Some(pair) => Err(clash(&pair[0].files[0], &pair[1].files[0], &pair[0].name)),
-        None => Ok(taps),
+        None => taps.iter().try_for_each(overlaps::refuse_within_tap).map(|()| taps),
     }
 }
 
@@ -67,7 +67,7 @@ fn clash(one: &Input, other: &Input, name: &str) -> anyhow::Error {
 }
 
 /// By their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
-fn in_order(mut files: Files) -> Files {
+pub fn in_order(mut files: Files) -> Files {
     files.sort_by_cached_key(|file| (file.head.first_us.unwrap_or(u64::MAX), names::rank(&file.path)));
     files
 }
@@ -84,44 +84,10 @@ impl Grouper {
         });
         for files in alike {
             let groups = self.sequences(files);
-            self.refuse_split_rotation(&groups)?;
+            overlaps::refuse_split_rotation(&groups, self.tolerance_us)?;
             for files in groups {
                 let name = names::rotation_name(&Vec::from_iter(files.iter().map(|file| &*file.path)));
                 found.entry(name).or_default().push(files);
-            }
-        }
-        Ok(())
-    }
-
-    /// One bad change of file must not turn a rotation into taps, whose clocks would then be "corrected".
-    /// Nor can it be joined: another tap's file may look the same.
-    fn refuse_split_rotation(&self, groups: &[Files]) -> anyhow::Result<()> {
-        /// Without dates in the names, this many changes of file must be sound for each that is not.
-        const SOUND_PER_BROKEN: usize = 3;
-        let group_of = BTreeMap::from_iter(
-            groups.iter().enumerate().flat_map(|(at, files)| files.iter().map(move |file| (&file.path, at))),
-        );
-        let is_split = |pair: &&[Arc<Input>]| group_of[&pair[0].path] != group_of[&pair[1].path];
-        let mut files = in_order(groups.concat());
-        files.retain(|file| file.head.first_us.is_some());
-        let serial = names::Serial::of(files.iter().map(|file| &*file.path));
-        for files in split_by(files, |file| serial.rest(&file.path)) {
-            let Some(split) = files.windows(2).find(is_split) else { continue };
-            let broken: Vec<_> =
-                files.par_windows(2).filter(|pair| !self.follows(&pair[0], &pair[1])).collect();
-            let sound = files.len() - 1 - broken.len();
-            let plausible = sound + broken.iter().filter(|pair| adjoins(&pair[0], &pair[1])).count();
-            let is_dated_rotation = serial.is_date && 2 * plausible >= files.len() - 1;
-            if is_dated_rotation || (1..=sound / SOUND_PER_BROKEN).contains(&broken.len()) {
-                let pair = broken.first().unwrap_or(&split);
-                bail!(
-                    "{} and {} seem to be files of one rotation, but overlap in time or show the same traffic; \
-                     write NAME= before the folder or each file, with one name if they are one tap's and with \
-                     several if they are not; if a file \
-                     begins with a stray timestamp, join the files into one",
-                    pair[0].name(),
-                    pair[1].name(),
-                );
             }
         }
         Ok(())
@@ -210,7 +176,7 @@ impl Grouper {
     }
 }
 
-fn follows_in_time(earlier: &Input, later: &Input) -> bool {
+pub fn follows_in_time(earlier: &Input, later: &Input) -> bool {
     earlier.head.first_us.zip(later.head.first_us).is_some_and(|(earlier_us, later_us)| {
         // Frames from several queues overlap a little where the file is changed.
         let overlap_us = MAX_OVERLAP_US.min((later_us - earlier_us) / 10);
@@ -218,14 +184,8 @@ fn follows_in_time(earlier: &Input, later: &Input) -> bool {
     })
 }
 
-/// Whether a file follows after a silence that is shorter than the one before it lasts.
-fn adjoins(earlier: &Input, later: &Input) -> bool {
-    let halfway_us = earlier.head.first_us.zip(later.head.first_us).map(|(a, b)| a.midpoint(b));
-    follows_in_time(earlier, later) && halfway_us.is_some_and(|us| earlier.end_by(us).is_none())
-}
-
 /// Keeps the files' order within each group.
-fn split_by<Key: Ord>(files: Files, key: impl Fn(&Input) -> Key) -> Vec<Files> {
+pub fn split_by<Key: Ord>(files: Files, key: impl Fn(&Input) -> Key) -> Vec<Files> {
     let mut groups = BTreeMap::<Key, Files>::new();
     files.into_iter().for_each(|file| groups.entry(key(&file)).or_default().push(file));
     groups.into_values().collect()
@@ -268,8 +228,8 @@ fn without_copies(files: Files) -> anyhow::Result<Files> {
 }
 
 fn is_start_of(part: &Input, whole: &Input) -> bool {
-    let open = || CaptureFile::sorting("", whole.preview().ok()?, Interfaces::All).ok();
-    let Some(mut whole) = open().filter(|_| part.is_repeatable()) else { return false };
+    let open = || CaptureFile::sorting("", whole.bytes().ok()?, Interfaces::All).ok();
+    let Some(mut whole) = open() else { return false };
     let mut is_same = true;
     part.look_at_frames(&Interfaces::All, |frame| {
         let other = whole.next_frame().ok().flatten();
@@ -279,20 +239,12 @@ fn is_start_of(part: &Input, whole: &Input) -> bool {
     is_same
 }
 
-/// A tap for each interface that has frames. The first also takes any that a file describes only later.
+/// A tap for each interface that has frames. The first also takes the drops of those that have none.
 fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
     let is_split = files.iter().any(|file| in_use(file).count() > 1);
     let labels = Vec::from_iter(BTreeSet::from_iter(files.iter().flat_map(|file| in_use(file)).cloned()));
     if !is_split {
-        return vec![CapturedTap::new(name, files, Interfaces::All, false)];
-    }
-    if let Some(pipe) = files.iter().find(|file| !file.is_repeatable()) {
-        tracing::warn!(
-            "{} has several interfaces, which a long pipe cannot give as taps of their own; give it as a \
-             file, or write NAME= before it if they are one tap",
-            pipe.name()
-        );
-        return vec![CapturedTap::new(name, files, Interfaces::All, true)];
+        return vec![CapturedTap::new(name, files, Interfaces::All)];
     }
     let crowded = files.iter().filter(|file| in_use(file).count() > MAX_READERS);
     if let Err(error) = crowded.map(Arc::as_ref).try_for_each(Input::take_apart) {
@@ -305,16 +257,11 @@ fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
     let tap = |(at, (label, name)): (usize, (&String, String))| {
         let interfaces =
             if at == 0 { Interfaces::AllBut(labels[1..].into()) } else { Interfaces::Only(label.clone()) };
-        CapturedTap::new(name, files.clone(), interfaces, at > 0)
+        CapturedTap::new(name, files.clone(), interfaces)
     };
     labels.iter().zip(names::interface_names(&name, &labels)).enumerate().map(tap).collect()
 }
 
 fn in_use(file: &Input) -> impl Iterator<Item = &String> {
-    let may_have_more = !file.contents.is_whole;
-    file.contents
-        .interfaces
-        .iter()
-        .filter(move |(_, order)| order.frames > 0 || may_have_more)
-        .map(|(label, _)| label)
+    file.contents.interfaces.iter().filter(|(_, order)| order.frames > 0).map(|(label, _)| label)
 }

@@ -1,12 +1,13 @@
 //! One capture file or pipe, and what its start shows.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use crosstap_capture::{
     CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces, Repair, Sorting,
 };
@@ -15,8 +16,7 @@ use rayon::prelude::*;
 
 use crate::arguments::List;
 use crate::parts::Parts;
-use crate::pipe::{Pipe, is_pipe};
-use crate::pump::Pipes;
+use crate::pipe::{self, Pipe, is_pipe};
 
 /// How many frames of every file are looked at beforehand.
 pub const HEAD_FRAMES: u64 = 2048;
@@ -25,16 +25,11 @@ pub const SMALL_BYTES: u64 = 6 << 20;
 /// How many times smaller headers get.
 const USUAL_COMPRESSION: u64 = 5;
 const RECORD_HEADER_BYTES: u64 = 16;
-/// How much of a pipe is held to be looked at: when it is alone, and when it has others to be compared with.
-pub const PIPE_START_BYTES: usize = 1 << 20;
-const COMPARED_PIPE_START_BYTES: usize = 8 << 20;
-/// A pipe may be slow, or its writer may be waiting for another pipe to be read.
-const PIPE_PATIENCE: Duration = Duration::from_secs(1);
-const COMPARED_PIPE_PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Input {
     pub path: PathBuf,
-    pipe: Option<Pipe>,
+    /// All that it gave, if it is a pipe.
+    copy: Option<Arc<Parts>>,
     pub size_bytes: u64,
     pub compression: Option<Compression>,
     pub contents: Contents,
@@ -65,24 +60,35 @@ pub struct Head {
 }
 
 /// Looks at every file. Those in a folder that are no captures are left out.
-pub fn survey(lists: Vec<List<PathBuf>>, pipes: &Arc<Pipes>) -> anyhow::Result<Vec<List<Arc<Input>>>> {
-    let is_alone = lists.iter().map(|list| list.files.len()).sum::<usize>() == 1;
-    let start_bytes = if is_alone { PIPE_START_BYTES } else { COMPARED_PIPE_START_BYTES };
-    let open_pipe = |path: PathBuf| {
-        let is_pipe = is_pipe(&path).with_context(|| path.display().to_string())?;
-        anyhow::Ok((is_pipe.then(|| Pipe::open_among(pipes, &path, start_bytes)), path))
-    };
-    let open_pipes = |List { name, folder, files }: List<PathBuf>| {
-        anyhow::Ok((name, folder, files.into_iter().map(open_pipe).collect::<Result<Vec<_>, _>>()?))
-    };
-    let lists = lists.into_iter().map(open_pipes).collect::<Result<Vec<_>, _>>()?;
-    let patience = if is_alone { PIPE_PATIENCE } else { COMPARED_PIPE_PATIENCE };
-    let surveyed = lists.into_par_iter().map(|(name, folder, files)| {
-        let files = files.into_par_iter().map(|(pipe, path)| Input::new(path, pipe, patience));
+pub fn survey(lists: Vec<List<PathBuf>>, stop: &Arc<AtomicBool>) -> anyhow::Result<Vec<List<Arc<Input>>>> {
+    let copies = copy_pipes(lists.iter().flat_map(|list| &list.files), stop)?;
+    let surveyed = lists.into_par_iter().map(|List { name, folder, files }| {
+        let files = files.into_par_iter().map(|path| Input::new(copies.get(&path).cloned(), path));
         List { name, folder, files: files.collect() }
     });
     let lists: Vec<List<_>> = surveyed.collect();
     Ok(lists.into_iter().map(without_foreign).collect::<Result<_, _>>()?)
+}
+
+/// All are copied at once, since one program may write several.
+fn copy_pipes<'a>(
+    paths: impl Iterator<Item = &'a PathBuf>,
+    stop: &Arc<AtomicBool>,
+) -> anyhow::Result<BTreeMap<PathBuf, Arc<Parts>>> {
+    let mut pipes = BTreeSet::new();
+    for path in paths {
+        let is_pipe = is_pipe(path).with_context(|| path.display().to_string())?;
+        ensure!(!is_pipe || pipes.insert(path), "{} is given twice", path.display());
+    }
+    // One that fails ends the others, which may be endless.
+    let copy =
+        |path| Pipe::open(path, stop.clone()).copy().inspect_err(|_| stop.store(true, Ordering::SeqCst));
+    std::thread::scope(|scope| {
+        let threads = Vec::from_iter(pipes.into_iter().map(|path| (path, scope.spawn(|| copy(path)))));
+        let copies =
+            threads.into_iter().map(|(path, thread)| (path, thread.join().expect("a copy panicked")));
+        copies.map(|(path, copy)| Ok((path.clone(), Arc::new(copy?)))).collect()
+    })
 }
 
 fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<Input>>, CaptureError> {
@@ -108,18 +114,15 @@ fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<I
 }
 
 impl Input {
-    pub fn of_pipe(path: &Path, pipe: Pipe) -> Result<Input, CaptureError> {
-        Input::new(path.into(), Some(pipe), PIPE_PATIENCE)
+    pub fn of_pipe(path: &Path, pipe: Pipe) -> anyhow::Result<Input> {
+        Ok(Input::new(Some(Arc::new(pipe.copy()?)), path.into())?)
     }
 
-    fn new(path: PathBuf, mut pipe: Option<Pipe>, patience: Duration) -> Result<Input, CaptureError> {
-        if let Some(pipe) = &mut pipe {
-            pipe.wait_for_start(patience);
-        }
+    fn new(copy: Option<Arc<Parts>>, path: PathBuf) -> Result<Input, CaptureError> {
         let (contents, head, empty_neighbours, last_us, parts) = Default::default();
         let mut input = Input {
             path,
-            pipe,
+            copy,
             size_bytes: 0,
             compression: None,
             contents,
@@ -136,16 +139,15 @@ impl Input {
     }
 
     fn look(&mut self) -> Result<(), Fault> {
-        self.size_bytes = match &self.pipe {
-            Some(pipe) => pipe.start_bytes(),
+        self.size_bytes = match &self.copy {
+            Some(copy) => copy.bytes(),
             None => self.path.metadata()?.len(),
         };
         let mut start = Vec::new();
-        self.preview()?.take(8).read_to_end(&mut start)?;
+        self.bytes()?.take(8).read_to_end(&mut start)?;
         self.compression = Compression::of(&start);
         // Statistics may stand anywhere.
-        self.contents = Contents::read(self.preview()?)?;
-        self.contents.is_whole &= self.is_repeatable();
+        self.contents = Contents::read(self.bytes()?)?;
         if !self.look_at_head(true).is_some_and(|capture| capture.starts_calmly()) {
             self.look_at_head(false);
         }
@@ -167,7 +169,7 @@ impl Input {
             frames < HEAD_FRAMES
         });
         head.restarts = capture.as_ref().is_some_and(CaptureFile::has_restarted);
-        head.starts_calmly = self.is_repeatable() && capture.as_ref().is_some_and(CaptureFile::starts_calmly);
+        head.starts_calmly = capture.as_ref().is_some_and(CaptureFile::starts_calmly);
         head.lacks_clock = 2 * repeats > frames && (is_coarse || head.first_us == Some(last_us));
         head.is_readable = search.is_done() && search.warning().is_none();
         head.frame_bytes = bytes / frames.max(1);
@@ -176,7 +178,7 @@ impl Input {
     }
 
     pub fn name(&self) -> String {
-        self.pipe.as_ref().map_or_else(|| self.path.display().to_string(), |pipe| pipe.name.clone())
+        pipe::name_of(&self.path)
     }
 
     /// A guess at its size without compression.
@@ -190,29 +192,24 @@ impl Input {
 
     /// Whether it is cut or damaged before its first frame ends, so that only its name tells where it belongs.
     pub fn is_lost(&self) -> bool {
-        self.head.first_us.is_none() && self.is_repeatable() && !self.contents.ends_cleanly
+        self.head.first_us.is_none() && !self.contents.ends_cleanly
     }
 
     pub fn is_pipe(&self) -> bool {
-        self.pipe.is_some()
+        self.copy.is_some()
     }
 
-    /// Whether a preview shows all of it.
-    pub fn is_repeatable(&self) -> bool {
-        self.pipe.as_ref().is_none_or(Pipe::is_whole)
-    }
-
-    /// As many of its bytes as can be read without using them up.
-    pub fn preview(&self) -> std::io::Result<Box<dyn Read + Send>> {
-        Ok(match &self.pipe {
-            Some(pipe) => pipe.start(),
-            None => Box::new(File::open(&self.path)?),
-        })
+    /// Its bytes from the start. A file that grows gives the same each time, so the first reading finds all its drops.
+    pub fn bytes(&self) -> std::io::Result<Box<dyn Read + Send>> {
+        match self.copy.as_ref().and_then(|copy| copy.open(0)) {
+            Some(copy) => Ok(copy),
+            None => Ok(Box::new(File::open(&self.path)?.take(self.size_bytes))),
+        }
     }
 
     /// Copies it, so that an interface's frames can be read without the others'.
     pub fn take_apart(&self) -> std::io::Result<()> {
-        _ = self.parts.set(Arc::new(Parts::of(self.preview()?)?));
+        _ = self.parts.set(Arc::new(Parts::of(self.bytes()?)?));
         Ok(())
     }
 
@@ -222,16 +219,12 @@ impl Input {
     }
 
     pub fn sorting(&self, interfaces: &Interfaces) -> Sorting {
-        if self.contents.is_whole {
-            Sorting::of(self.contents.order_of(interfaces).late_bytes)
-        } else {
-            Sorting::ANYTHING
-        }
+        Sorting::of(self.contents.order_of(interfaces).late_bytes)
     }
 
-    /// The frames of a preview.
+    /// Opens it for a look before the real reading.
     pub fn open_preview(&self, interfaces: &Interfaces) -> Option<CaptureFile> {
-        let reader = self.part(interfaces).or_else(|| self.preview().ok())?;
+        let reader = self.part(interfaces).or_else(|| self.bytes().ok())?;
         let mut capture = CaptureFile::sorting("", reader, interfaces.clone()).ok()?;
         capture.expect(self.sorting(interfaces));
         if self.head.starts_calmly {
@@ -240,7 +233,7 @@ impl Input {
         Some(capture)
     }
 
-    /// Shows `each` the frames of a preview until it returns false. Faults are left for the real reading.
+    /// Shows `each` its frames until it returns false. Faults are left for the real reading.
     pub fn look_at_frames(
         &self,
         interfaces: &Interfaces,
@@ -289,13 +282,8 @@ impl Input {
 
     /// Opens it for the real reading.
     pub fn open(&self, interfaces: &Interfaces) -> Result<CaptureFile, CaptureError> {
-        let reader = match (self.part(interfaces), &self.pipe) {
-            (Some(part), _) => part,
-            (None, Some(pipe)) => pipe.all(),
-            (None, None) => {
-                self.preview().map_err(|error| CaptureError { name: self.name(), fault: error.into() })?
-            }
-        };
+        let reader = self.part(interfaces).map_or_else(|| self.bytes(), Ok);
+        let reader = reader.map_err(|error| CaptureError { name: self.name(), fault: error.into() })?;
         CaptureFile::sorting(self.name(), reader, interfaces.clone())
     }
 }
@@ -313,7 +301,7 @@ mod tests {
         let words = section.into_iter().chain([1, 20, 1, 0, 20].repeat(40)).chain(packets);
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, Vec::from_iter(words.flat_map(u32::to_le_bytes))).unwrap();
-        let files = vec![Arc::new(Input::new(file.path().into(), None, Duration::ZERO).unwrap())];
+        let files = vec![Arc::new(Input::new(None, file.path().into()).unwrap())];
         let taps = grouping::group(vec![List { name: None, folder: Some("m".into()), files }], 0).unwrap();
         drop(file);
         assert_eq!(taps.len(), 40);

@@ -11,10 +11,10 @@ mod grouping;
 mod input;
 mod missing_file;
 mod names;
+mod overlaps;
 mod packets;
 mod parts;
 mod pipe;
-mod pump;
 mod reader;
 mod sample;
 mod sieve;
@@ -32,9 +32,7 @@ use anyhow::{Context, bail, ensure};
 
 use crate::arguments::List;
 pub use crate::early::{Early, EarlyEnd, EarlyReader};
-pub use crate::input::PIPE_START_BYTES;
 pub use crate::pipe::{Pipe, is_pipe};
-use crate::pump::Pipes;
 pub use crate::reader::{End, Event, Reader};
 pub use crate::tap::CapturedTap;
 
@@ -64,14 +62,14 @@ pub struct Grouped {
 }
 
 /// Takes `[NAME=]PATH` arguments, where a path is a file, a folder, a glob pattern, a pipe or `-`.
-/// A missing, foreign or unreadable file is refused here, before any work.
+/// Pipes are read to their ends and copied. A missing, foreign or unreadable file is refused here, before any work.
 pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result<Grouped> {
     open_until(arguments, options, Arc::default())
 }
 
-/// Whether the arguments name nothing but pipes.
-pub fn are_pipes(arguments: &[impl AsRef<OsStr>]) -> bool {
-    arguments.iter().all(|argument| is_pipe(arguments::split_name(argument.as_ref()).1).unwrap_or(false))
+/// Whether any of the arguments names a pipe.
+pub fn has_pipe(arguments: &[impl AsRef<OsStr>]) -> bool {
+    arguments.iter().any(|argument| is_pipe(arguments::split_name(argument.as_ref()).1).unwrap_or(false))
 }
 
 /// Setting `stop` ends each pipe with a fault, after all that has been read from it.
@@ -88,7 +86,7 @@ pub fn open_until(
     let tolerance_us = 2 * options.max_skew_us as i64;
     let captured = pool.install(|| {
         let folders = Vec::from_iter(lists.iter().map(List::taps_folder));
-        let lists = input::survey(lists, &Arc::new(Pipes::until(stop)))?;
+        let lists = input::survey(lists, &stop)?;
         for (list, folder) in lists.iter().zip(folders).filter(|(list, _)| list.files.is_empty()) {
             let is_same_tap = |other: &&List<_>| {
                 other.name == list.name && (list.name.is_some() || other.folder == list.folder)
@@ -100,8 +98,8 @@ pub fn open_until(
                 bail!("{} holds no capture: its files are empty or something else", folder.display());
             }
         }
-        let mut taps = grouping::group(lists, tolerance_us)?;
-        taps.iter_mut().try_for_each(unreadable::check).map(|()| taps)
+        let taps = grouping::group(lists, tolerance_us)?;
+        taps.iter().try_for_each(unreadable::check).map(|()| taps)
     })?;
     ensure!(!captured.is_empty() || !spooled.is_empty(), "none of the files is a capture");
     if let Some(tap) = captured.iter().find(|tap| spooled.contains_key(&tap.name)) {

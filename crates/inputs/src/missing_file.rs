@@ -1,9 +1,8 @@
 //! Tells a missing file in a rotation from a pause in the traffic.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_capture::{Interfaces, MAX_OVERLAP_US};
+use crosstap_capture::Interfaces;
 use crosstap_packet::{Parsed, Parser};
 
 use crate::flows::{Flows, ahead};
@@ -12,7 +11,7 @@ use crate::names;
 
 /// A silence is unusual if it is this many times as long as any other, and a sequence number or an acknowledgement leaps if it
 /// advances this many times as far as any other.
-pub const UNUSUAL: u64 = 4;
+const UNUSUAL: u64 = 4;
 
 /// Files are of one length if they differ by no more than this part of it. Their first frames come a little after they begin.
 const LENGTH_PARTS: u64 = 8;
@@ -34,27 +33,6 @@ pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
             && !idle.iter().any(|file| names::is_between(&earlier.path, &file.path, &later.path))
     };
     (0..files.len()).map(|at| is_even && (1..starts_us.len()).contains(&at) && is_hole(at)).collect()
-}
-
-/// The timestamps of each file that will not be read, because it begins before its predecessor ends.
-pub fn left_out_us(files: &[Arc<Input>], interfaces: &Interfaces) -> Vec<Range<u64>> {
-    let last_us = |file: &Input| file.contents.order_of(interfaces).last_us;
-    let (mut spans_us, mut previous) = (Vec::new(), None::<&Input>);
-    for file in files {
-        let Some(first_us) = file.head.first_us else { continue };
-        let limit_us = first_us + MAX_OVERLAP_US;
-        // The highest timestamp may be a stray, or from before a step back.
-        let reached_us =
-            |file: &Input| file.look_at_frames(interfaces, |_| true).map(|read| read.reached_us());
-        if previous
-            .is_some_and(|previous| last_us(previous) > limit_us && reached_us(previous) > Some(limit_us))
-        {
-            spans_us.push(first_us..if file.contents.is_whole { last_us(file) + 1 } else { u64::MAX });
-        } else {
-            previous = Some(file);
-        }
-    }
-    spans_us
 }
 
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.

@@ -1,4 +1,5 @@
-//! A copy of a capture that is sorted by interface, so that each interface's tap need not read all of it.
+//! Copies of captures in unnamed files: of a pipe, so that it can be read again, or sorted by interface, so that each
+//! interface's tap need not read all of it.
 
 use std::fs::File;
 use std::io::{self, Read, Write};
@@ -19,6 +20,15 @@ pub struct Parts {
 }
 
 impl Parts {
+    /// A capture that lies in `file` as it came. It is part zero.
+    pub fn one(file: File, extent: Range<u64>, fault: Option<String>) -> Parts {
+        Parts { file, extents: vec![vec![extent]], fault }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.extents.iter().flatten().map(|extent| extent.end.saturating_sub(extent.start)).sum()
+    }
+
     pub fn of(capture: Box<dyn Read + Send>) -> io::Result<Parts> {
         let mut parts = Parts { file: tempfile::tempfile()?, extents: Vec::new(), fault: None };
         let (mut buffers, mut buffered) = (Vec::<Vec<u8>>::new(), 0);
@@ -64,7 +74,7 @@ struct Part {
 
 impl Read for Part {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.unread.is_empty() {
+        while self.unread.is_empty() {
             let Some(extent) = self.parts.extents[self.interface].get(self.next) else {
                 // A capture's reader passes on errors of this kind in their own words.
                 let error = |fault| Err(io::Error::new(io::ErrorKind::ConnectionAborted, fault));

@@ -6,14 +6,13 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP_US, PAUSE_US};
-use crosstap_packet::{Frame, TcpSearch};
+use crosstap_packet::Frame;
 
 use crate::clocks::Steps;
 use crate::input::Input;
-use crate::missing_file::UNUSUAL;
 use crate::tap::CapturedTap;
 use crate::tap_clock::TapClock;
-use crate::{EarlyEnd, missing_file, names, seconds, unreadable};
+use crate::{EarlyEnd, missing_file, names, seconds};
 
 /// How many frames are read one by one before a burst is tried again.
 const SINGLE_FRAMES: u32 = 1024;
@@ -55,8 +54,6 @@ pub struct Reader {
     has_fault: bool,
     restart_is_known: bool,
     has_ended: bool,
-    /// Goes on where a pipe's start had no TCP.
-    search: Option<TcpSearch>,
     warnings: u32,
     lacks_clock: bool,
     clock: TapClock,
@@ -94,10 +91,6 @@ impl Reader {
                 );
             }
         }
-        let left_out_us = missing_file::left_out_us(&tap.files, &tap.interfaces);
-        told.extend(
-            left_out_us.into_iter().map(|span_us| within_neighbours(span_us, &tap, tap.files.len() - 1)),
-        );
         if !told.is_empty() {
             let steps = Steps::of(&tap);
             gaps.extend(
@@ -137,7 +130,6 @@ impl Reader {
             has_fault: false,
             restart_is_known: restarting.is_some(),
             has_ended: false,
-            search: tap.may_be_unreadable.then(TcpSearch::default),
             warnings: 0,
             lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
             clock: TapClock::new(tap.clock_offset_us, gaps, step_finder),
@@ -159,14 +151,10 @@ impl Reader {
                 continue;
             };
             let clock = &mut self.clock;
-            let mut recheck = self.tap.recheck.as_mut().filter(|_| !self.lacks_clock);
-            let is_watched = self.search.is_some() || recheck.is_some();
             let mut frames_left = SINGLE_FRAMES;
-            if self.search.is_none()
-                && !self.lacks_clock
+            if !self.lacks_clock
                 && let Some(goes_on) = clock.pass_burst(capture, |burst| each(Event::Burst(burst)))
             {
-                recheck.iter_mut().for_each(|recheck| recheck.add(capture.last_burst(clock.offset_us)));
                 if !goes_on {
                     return true;
                 }
@@ -181,10 +169,6 @@ impl Reader {
                             Some(time_us) => time_us,
                             None => clock.advance(frame, repair, &mut |gap| _ = each(Event::Gap(gap))),
                         };
-                        if is_watched {
-                            self.search.iter_mut().for_each(|search| search.add(frame));
-                            recheck.iter_mut().for_each(|recheck| recheck.add(std::iter::once(frame)));
-                        }
                         frames_left -= 1;
                         let goes_on = each(Event::Frame(&frame, repair.restamped | self.lacks_clock));
                         if is_special || !goes_on || frames_left == 0 {
@@ -238,21 +222,12 @@ impl Reader {
         self.next += 1;
         let previous = Arc::clone(&self.tap.files[self.current]);
         let reached_us = self.capture.as_ref().map_or(0, CaptureFile::reached_us);
-        if file.head.first_us.is_some_and(|first_us| first_us + MAX_OVERLAP_US < reached_us) {
-            let (name, previous) = (file.name(), previous.name());
-            let fault = anyhow!(
-                "{name}: not read, because it begins before {previous} ends; give it a tap name of its own"
-            );
-            return self.fail(fault, each);
-        }
         let is_file_missing = !self.has_fault && self.is_missing_between(&previous, &file, reached_us);
         let mut next = match file.open(&self.tap.interfaces) {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
         next.expect(self.tap.sorting(self.next - 1));
-        next.expect_drops(known_drops(&file, &self.tap));
-        self.report_surprises(each);
         if is_file_missing {
             let silence = seconds(file.head.first_us.unwrap_or(0).saturating_sub(reached_us));
             let (name, previous) = (file.name(), previous.name());
@@ -278,37 +253,14 @@ impl Reader {
     fn is_missing_between(&self, previous: &Input, file: &Input, reached_us: u64) -> bool {
         let (Some(capture), Some(first_us)) = (&self.capture, file.head.first_us) else { return false };
         let (silence_us, usual_us) = (first_us.saturating_sub(reached_us), capture.usual_silence_us());
-        if self.skips[self.next - 1] {
-            true
-        } else if previous.is_pipe() && !previous.contents.is_whole {
-            silence_us > UNUSUAL * usual_us
-        } else {
-            silence_us > (usual_us / 2).min(PAUSE_US)
+        self.skips[self.next - 1]
+            || (silence_us > (usual_us / 2).min(PAUSE_US)
                 && missing_file::is_missing_between(
                     previous,
                     file,
                     &self.tap.interfaces,
                     self.follows[self.next - 1],
-                )
-        }
-    }
-
-    /// Reports what the file that has just ended turned out to hold, and its preview did not show.
-    fn report_surprises(&mut self, each: &mut dyn FnMut(Event) -> bool) {
-        let (Some(capture), file) = (&self.capture, &self.tap.files[self.current]) else { return };
-        let name = file.name();
-        let has_more_interfaces = capture.described_interfaces() > file.contents.interfaces.len().max(1);
-        if let frames @ 1.. = capture.dropped().saturating_sub(known_drops(file, &self.tap)) {
-            let fault = anyhow!(
-                "{name}: its capture dropped {frames} frames, which a pipe tells too late: records that had \
-                 closed by then may be wrong. Give it as a file"
-            );
-            self.fail(fault, each);
-        }
-        if !self.tap.expects_interfaces && has_more_interfaces {
-            let tap = &self.tap.name;
-            self.warn(format!("{name} describes more interfaces after its start; they count as tap {tap}"));
-        }
+                ))
     }
 
     fn warn(&mut self, text: String) {
@@ -320,13 +272,6 @@ impl Reader {
 
     fn end(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         self.has_ended = true;
-        if let Some(obstacle) = self.search.as_ref().and_then(TcpSearch::obstacle) {
-            self.fail(unreadable::fault(&self.tap, obstacle), each);
-        }
-        self.report_surprises(each);
-        if let Some(fault) = self.tap.recheck.take().and_then(|recheck| recheck.finish()) {
-            self.fail(fault, each);
-        }
         let (clock, name) = (&self.clock, &self.tap.name);
         if clock.shift_us > 0 {
             let shift = seconds(clock.shift_us);
@@ -371,9 +316,7 @@ fn span_us(dropped: &Dropped, earlier: &[Arc<Input>]) -> Range<u64> {
 /// A span of the timestamps of a tap's file, on the corrected clock. An open end reaches to the neighbouring file.
 fn within_neighbours(span_us: Range<u64>, tap: &CapturedTap, at: usize) -> Range<u64> {
     let start_us = match span_us.start {
-        0 => {
-            tap.files[..at].last().filter(|file| file.is_repeatable()).and_then(|file| file.end_by(u64::MAX))
-        }
+        0 => tap.files[..at].last().and_then(|file| file.end_by(u64::MAX)),
         start_us => Some(start_us),
     };
     let end_us = match span_us.end {

@@ -58,10 +58,6 @@ impl Sample {
         }
     }
 
-    pub fn sightings_only(&self) -> Sample {
-        Sample { sightings: self.sightings.clone(), ..Sample::default() }
-    }
-
     fn fill(
         attempt: &mut Attempt<impl Cutter>,
         sieve: &mut Sieve,
@@ -82,7 +78,7 @@ impl Sample {
                 && let Ok(next) = capture.next_with_repair()
             {
                 let Some((frame, repair)) = next else {
-                    attempt.handle_end(file, capture);
+                    attempt.handle_end(capture);
                     break;
                 };
                 attempt.handle_repair(repair);
@@ -101,8 +97,8 @@ impl Sample {
                 }
                 last_us = capture.last_us();
             }
-            if frames == max_frames || !file.is_repeatable() {
-                return Sample { sightings: sieve.finish(), is_exhausted: frames < max_frames, ..sample };
+            if frames == max_frames {
+                return Sample { sightings: sieve.finish(), ..sample };
             }
         }
         Sample { sightings: sieve.finish(), is_exhausted: true, is_whole: true, ..sample }

@@ -9,9 +9,8 @@ use std::sync::Arc;
 use crosstap_capture::{Compression, Interfaces, Sorting};
 use crosstap_slice::CaptureSpan;
 
-use crate::clocks::{Recheck, StepFinder};
+use crate::clocks::StepFinder;
 use crate::input::Input;
-use crate::pump::AHEAD_BYTES;
 use crate::{EarlyEnd, Pipe, Reader, unreadable};
 
 /// A file is known by its length and this much of its start.
@@ -25,48 +24,35 @@ pub struct CapturedTap {
     /// In time order.
     pub(crate) files: Vec<Arc<Input>>,
     pub(crate) interfaces: Interfaces,
-    /// Its files are expected to describe further interfaces later on.
-    pub(crate) expects_interfaces: bool,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
     pub clock_offset_us: i64,
     /// What is known beforehand to be missing, on the corrected clock.
     pub(crate) gaps: Vec<Range<u64>>,
     /// The user states that it covers the whole run.
     pub is_complete: bool,
-    /// It has a pipe, and no TCP has been seen yet.
-    pub(crate) may_be_unreadable: bool,
     pub(crate) first_stamp_us: Option<u64>,
     pub(crate) step_finder: Option<StepFinder>,
-    pub(crate) recheck: Option<Box<Recheck>>,
 }
 
 impl CapturedTap {
-    pub(crate) fn new(
-        name: String,
-        files: Vec<Arc<Input>>,
-        interfaces: Interfaces,
-        expects_interfaces: bool,
-    ) -> CapturedTap {
+    pub(crate) fn new(name: String, files: Vec<Arc<Input>>, interfaces: Interfaces) -> CapturedTap {
         CapturedTap {
             name,
             first_stamp_us: files.first().and_then(|file| file.head.first_us),
             files,
             interfaces,
-            expects_interfaces,
             clock_offset_us: 0,
             gaps: Vec::new(),
             is_complete: false,
             step_finder: None,
-            recheck: None,
-            may_be_unreadable: false,
         }
     }
 
-    /// A tap of one pipe that was opened from `path`.
+    /// A tap of one pipe that was opened from `path`. It is read to its end and copied.
     pub fn of_pipe(name: &str, path: &Path, pipe: Pipe) -> anyhow::Result<CapturedTap> {
         let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
-        let mut tap = CapturedTap::new(name.into(), files, Interfaces::All, true);
-        unreadable::check(&mut tap)?;
+        let tap = CapturedTap::new(name.into(), files, Interfaces::All);
+        unreadable::check(&tap)?;
         Ok(tap)
     }
 
@@ -109,10 +95,6 @@ impl CapturedTap {
         })
     }
 
-    pub(crate) fn has_long_pipe(&self) -> bool {
-        !self.files.iter().all(|file| file.is_repeatable())
-    }
-
     pub(crate) fn corrected(&self, time_us: u64) -> u64 {
         time_us.saturating_add_signed(-self.clock_offset_us)
     }
@@ -150,25 +132,19 @@ impl CapturedTap {
         if self.files[around].windows(2).any(overlaps) { own.with_overlap() } else { own }
     }
 
-    /// The memory that its pipes, their samples, its decompressor and its sorter hold.
+    /// The memory that its decompressor and its sorter hold.
     pub fn held_bytes(&self) -> usize {
-        let pipes = self
-            .files
-            .iter()
-            .filter(|file| file.is_pipe())
-            .map(|file| file.size_bytes as usize + AHEAD_BYTES);
         let decompressors =
             self.files.iter().filter_map(|file| file.compression).map(Compression::memory_bytes);
         let sorters = (0..self.files.len()).map(|at| self.sorting(at).memory_bytes());
-        let recheck = self.recheck.as_ref().map_or(0, |_| Recheck::BYTES);
-        pipes.sum::<usize>() + recheck + decompressors.max().unwrap_or(0) + sorters.max().unwrap_or(0)
+        decompressors.max().unwrap_or(0) + sorters.max().unwrap_or(0)
     }
 
-    /// Hashes what its frames and gaps depend on. Returns false if it has a pipe, which cannot be recognised.
+    /// Hashes what its frames and gaps depend on. Returns false if it has a pipe.
     pub fn identify(&self, hasher: &mut impl Hasher) -> io::Result<bool> {
         for file in &self.files {
             let mut bytes = file.size_bytes.to_le_bytes().to_vec();
-            file.preview()?.take(IDENTITY_BYTES).read_to_end(&mut bytes)?;
+            file.bytes()?.take(IDENTITY_BYTES).read_to_end(&mut bytes)?;
             hasher.write(&bytes);
         }
         // Settings that change no frame are left out, so that the hash does not depend on which other taps

@@ -7,9 +7,8 @@ use crosstap_packet::{Obstacle, TcpSearch};
 
 use crate::CapturedTap;
 
-/// Reads until the first TCP segment, which is nearly always the first frame. What lies beyond a
-/// pipe's start is left to the [`Reader`](crate::Reader).
-pub fn check(tap: &mut CapturedTap) -> anyhow::Result<()> {
+/// Reads until the first TCP segment, which is nearly always the first frame.
+pub fn check(tap: &CapturedTap) -> anyhow::Result<()> {
     if tap.interfaces == Interfaces::All && tap.files.first().is_some_and(|file| file.head.is_readable) {
         return Ok(());
     }
@@ -17,8 +16,7 @@ pub fn check(tap: &mut CapturedTap) -> anyhow::Result<()> {
     if let Some(warning) = own.warning() {
         tracing::warn!("tap {}: {warning}", tap.name);
     }
-    tap.may_be_unreadable = !own.has_found() && !tap.files.iter().all(|file| file.is_repeatable());
-    let Some(obstacle) = own.obstacle().filter(|_| !tap.may_be_unreadable) else { return Ok(()) };
+    let Some(obstacle) = own.obstacle() else { return Ok(()) };
     if tap.interfaces == Interfaces::All || !search(tap, &Interfaces::All).has_found() {
         return Err(fault(tap, obstacle));
     }
@@ -39,7 +37,7 @@ fn search(tap: &CapturedTap, interfaces: &Interfaces) -> TcpSearch {
     search
 }
 
-pub fn fault(tap: &CapturedTap, obstacle: Obstacle) -> anyhow::Error {
+fn fault(tap: &CapturedTap, obstacle: Obstacle) -> anyhow::Error {
     match &tap.files[..] {
         [file] => anyhow!("{}: no TCP could be read: {obstacle}", file.name()),
         _ => anyhow!("tap {}: no TCP could be read from its files: {obstacle}", tap.name),

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
-use crosstap_inputs::{CapturedTap, PIPE_START_BYTES, Pipe, is_pipe};
+use crosstap_inputs::{CapturedTap, Pipe, is_pipe};
 use crosstap_protocol::ids::{new_feed, with_steps};
 use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
 use crosstap_timing::SECOND;
@@ -38,7 +38,7 @@ pub struct Source {
 
 enum Kind {
     Played(Recording, Playback),
-    Pipe(Box<Capture>),
+    LivePipe(Box<Capture>),
     Interface(String, InterfaceOptions, Box<Interface>),
 }
 
@@ -82,13 +82,18 @@ impl Source {
 
     /// Reads a pipe for tap `name`. It is live if its first frame is recent, and else a recording.
     pub fn pipe(name: &str, path: &Path, clock_offset_us: i64) -> anyhow::Result<Source> {
-        let mut pipe = Pipe::open(path, PIPE_START_BYTES);
-        let first_us = pipe.wait_for_frame();
+        let mut pipe = Pipe::open(path, Arc::default());
+        let first_us = pipe.wait_for_frame()?;
         if first_us.is_some_and(|first_us| first_us.abs_diff(wall_us()) < LIVE_PIPE_WITHIN_US) {
             anyhow::ensure!(clock_offset_us == 0, "{} is live, so its clock cannot be corrected", pipe.name);
-            let capture = Capture::new(&pipe.name, pipe.all(), first_us)?;
-            return Ok(Source::new(None, Kind::Pipe(Box::new(capture))));
+            return Ok(Source::new(None, Kind::LivePipe(Box::new(Capture::new(pipe, first_us)?))));
         }
+        tracing::info!(
+            tap = name,
+            "{} has no recent first frame, so it is a recording, which is fed once it has ended; \
+             a running capture needs --live",
+            pipe.name
+        );
         let mut tap = CapturedTap::of_pipe(name, path, pipe)?;
         tap.clock_offset_us = clock_offset_us;
         Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))
@@ -98,8 +103,7 @@ impl Source {
     pub fn live_pipe(path: &Path) -> anyhow::Result<Source> {
         let is_pipe = is_pipe(path).with_context(|| path.display().to_string())?;
         anyhow::ensure!(is_pipe, "{} is a file; `crosstap replay --live` paces files", path.display());
-        let pipe = Pipe::open(path, 0);
-        Ok(Source::new(None, Kind::Pipe(Box::new(Capture::new(&pipe.name, pipe.all(), None)?))))
+        Ok(Source::new(None, Kind::LivePipe(Box::new(Capture::new(Pipe::open(path, Arc::default()), None)?))))
     }
 
     pub fn interface(name: &str, options: InterfaceOptions) -> anyhow::Result<Source> {
@@ -133,7 +137,7 @@ impl Source {
     pub(crate) fn run(self, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
         match self.kind {
             Kind::Played(recording, playback) => playback.play(recording, shared, slicing),
-            Kind::Pipe(pipe) => live_pipe::read(*pipe, shared, slicing),
+            Kind::LivePipe(pipe) => live_pipe::read(*pipe, shared, slicing),
             Kind::Interface(name, options, interface) => {
                 live::capture(&name, options, *interface, shared, slicing)
             }

@@ -1,13 +1,12 @@
 //! Traffic that can be read at any speed: files, pipes and any [`FrameSource`].
 
 use std::hash::{Hash, Hasher};
-use std::io::Read;
 use std::ops::Range;
 use std::time::Duration;
 
 use crosstap_capture::{CaptureError, CaptureFile, Listener, Origin, Repair};
 use crosstap_config::{Config, Identity};
-use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped};
+use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped, Pipe};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Batcher, Feed, ParseCounters, Sharding};
 use siphasher::sip::SipHasher13;
@@ -117,12 +116,8 @@ pub(super) struct Capture {
 
 impl Capture {
     /// Waits for the capture's header.
-    pub fn new(
-        name: &str,
-        pipe: Box<dyn Read + Send>,
-        first_us: Option<u64>,
-    ) -> Result<Capture, CaptureError> {
-        Ok(Capture { file: CaptureFile::from_reader(name, pipe)?, first_us })
+    pub fn new(pipe: Pipe, first_us: Option<u64>) -> Result<Capture, CaptureError> {
+        Ok(Capture { file: CaptureFile::from_reader(pipe.name.clone(), Box::new(pipe))?, first_us })
     }
 
     /// The first frame's timestamp, if it had come when the pipe was opened.

@@ -445,54 +445,6 @@ fn an_offset_is_found_in_captures_that_were_cut_by_their_own_clocks() {
     assert_offsets(&run, &[0, -70 * SECOND]);
 }
 
-fn run_pipes(a: &[Frame], b: &[Frame]) -> Run {
-    let folder = Folder::of(&[]);
-    folder.add_pipe("a", pcap(a));
-    folder.add_pipe("b", pcap(b));
-    folder.run("a b")
-}
-
-#[track_caller]
-fn assert_clocks_are_a_fault(run: &Run) {
-    let is_named = matches!(&run.faults[..], [fault] if fault.contains("the clocks of taps a and b differ"));
-    assert!(is_named, "{:?}", run.faults);
-}
-
-#[test]
-fn an_offset_is_found_in_long_pipes_that_began_apart_and_is_a_fault() {
-    let (a, b) = steady();
-    assert_clocks_are_a_fault(&run_pipes(&a, &shifted(&during(&b, 70..999), 3 * SECOND)));
-    let run = run_pipes(&a, &shifted(&during(&b, 70..999), 400_000));
-    assert_eq!(run.faults, [""; 0]);
-}
-
-#[test]
-fn a_clock_that_goes_wrong_after_the_start_of_a_long_pipe_is_a_fault() {
-    let (a, b) = steady();
-    let run = |step_us| {
-        let folder = Folder::of(&[("a", pcap(&a))]);
-        let b = [during(&b, 0..90), shifted(&during(&b, 90..999), step_us)].concat();
-        // The offset at its start is corrected.
-        folder.add_pipe("b", pcap(&shifted(&b, 5 * SECOND)));
-        folder.run("a b")
-    };
-    assert_clocks_are_a_fault(&run(3 * SECOND));
-    assert_eq!(run(0).faults, [""; 0]);
-}
-
-#[test]
-fn a_burst_of_retransmissions_in_long_pipes_is_no_fault() {
-    let ((a, b), (acks, segments)) = (steady(), burst(100 * SECOND, 3000));
-    let [a, b] = [[a, acks], [b, shifted(&segments, 3 * SECOND)]].map(|parts| {
-        let mut frames = parts.concat();
-        frames.sort_by_key(|frame| frame.time_us);
-        frames
-    });
-    let run = run_pipes(&a, &b);
-    assert_left_alone(&run);
-    assert_eq!(run.faults, [""; 0]);
-}
-
 /// The two sides of a download a millisecond for a while, on ports that [`steady`] does not use.
 fn burst(from_us: i64, connections: u16) -> (Vec<Frame>, Vec<Frame>) {
     let one = |at: u16| download(30_000 + at, from_us + i64::from(at) * 1000, 10, 5_000);

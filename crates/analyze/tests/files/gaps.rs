@@ -219,15 +219,6 @@ fn drops_in_a_long_compressed_file_are_a_gap() {
 }
 
 #[test]
-fn drops_that_a_long_pipe_tells_at_its_end_are_a_fault() {
-    let folder = Folder::of(&[]);
-    folder.add_pipe("pipe", long_capture_with_drops());
-    let run = folder.run("pipe");
-    assert_eq!(run.partial(), [true]);
-    assert!(run.faults[0].contains("dropped 7 frames"), "{:?}", run.faults);
-}
-
-#[test]
 fn small_compressed_files_read_like_plain_ones_and_a_cut_one_is_a_fault() {
     let gzip = |frames: &[Frame]| {
         let mut gzip = GzEncoder::new(Vec::new(), Compression::fast());
@@ -280,19 +271,6 @@ fn drops_that_a_section_in_mid_file_reports_are_a_gap() {
     let sections = [vec![first[0].clone()], [&first[1..], &second].concat(), third, fourth];
     let joined = sections.into_iter().enumerate().flat_map(section).collect();
     assert_eq!(Folder::of(&[("a", joined)]).run("a").partial(), [false, false, true, false]);
-}
-
-#[test]
-fn drops_that_a_long_pipe_tells_on_its_way_mark_the_connections_that_are_open() {
-    let mut file = PcapNg::new(1);
-    for (at, frame) in download(40_000, 0, 10_000, 100).iter().enumerate() {
-        file.frame(0, frame, 0);
-        (at == 19_000).then(|| file.statistics(0, frame.time_us, 7));
-    }
-    download(40_001, 60 * SECOND, 9, 1000).iter().for_each(|frame| file.frame(0, frame, 0));
-    let folder = Folder::of(&[]);
-    folder.add_pipe("pipe", file.0);
-    assert!(folder.run("pipe").partial()[0]);
 }
 
 /// Downloads that begin at even intervals, and have a segment every 20 ms.
@@ -644,17 +622,6 @@ fn a_frames_drop_count_reaches_back_to_its_own_interfaces_last_frame() {
         run.assert_right_or_partial(&folder.run("m=whole"));
         assert_eq!(run.faults, [""; 0]);
     }
-}
-
-#[test]
-fn such_a_drop_count_comes_too_late_in_a_long_pipe() {
-    let mut file = PcapNg::new(2);
-    for (at, frame) in download(40_000, 0, 10_000, 100).iter().enumerate() {
-        file.frame(frame.is_clients.into(), frame, if at == 19_000 { 7 } else { 0 });
-    }
-    let folder = Folder::of(&[]);
-    folder.add_pipe("pipe", file.0);
-    assert!(folder.run("m=pipe").faults.concat().contains("dropped 7 frames"));
 }
 
 #[test]

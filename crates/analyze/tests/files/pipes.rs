@@ -1,4 +1,4 @@
-//! Pipes that keep their reader waiting.
+//! Recorded pipes: long ones, and those that keep their reader waiting.
 
 use std::fs::File;
 use std::io::Write;
@@ -7,8 +7,78 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crosstap_analyze::{Analysis, Settings, open_taps};
 use crosstap_inputs::Options;
+use crosstap_record::Path;
 
 use crate::build::*;
+
+/// Gives the captures as files and as pipes, which must make no difference.
+#[track_caller]
+fn run_both(captures: &[(&str, Vec<u8>)], arguments: &str) -> Run {
+    let (run, pipes) = (Folder::of(captures).run(arguments), Folder::of(&[]));
+    captures.iter().for_each(|(name, bytes)| pipes.add_pipe(name, bytes.clone()));
+    assert!(pipes.run(arguments) == run, "the pipes differ from the files");
+    assert_eq!(run.faults, [""; 0]);
+    run
+}
+
+/// Over 8 MiB for each side, in two minutes.
+fn long_traffic() -> Vec<Frame> {
+    let one = |at: u16| download(10_000 + at, i64::from(at) * 50_000, 50, 20_000);
+    let mut frames = Vec::from_iter((0..2400).flat_map(one));
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+#[test]
+fn the_interfaces_of_a_long_pipe_are_taps() {
+    let mut file = PcapNg::new(2);
+    long_traffic().iter().for_each(|frame| file.frame(frame.is_clients.into(), frame, 0));
+    let run = run_both(&[("m", file.0)], "m");
+    assert_eq!(run.taps, ["m-0", "m-1"]);
+    assert!(run.records.iter().all(|record| record.path == Path::Asymmetric));
+}
+
+#[test]
+fn drops_that_a_long_pipe_tells_late_mark_the_records_of_their_time() {
+    let frames = long_traffic();
+    let is_lost =
+        |frame: &&Frame| frame.is_clients && (30..70).contains(&((frame.time_us - START_US) / SECOND));
+    for in_statistics in [false, true] {
+        let mut file = PcapNg::new(2);
+        for frame in frames.iter().filter(|frame| !is_lost(frame)) {
+            let reports = !in_statistics && frame.is_clients && frame.time_us == START_US + 70 * SECOND;
+            file.frame(frame.is_clients.into(), frame, reports.into());
+        }
+        if in_statistics {
+            file.statistics(1, START_US + 122 * SECOND, 7);
+        }
+        let run = run_both(&[("m", file.0)], "t=m");
+        let one_way = run.records.iter().zip(run.partial()).filter(|(record, _)| record.path == Path::OneWay);
+        let are_partial = Vec::from_iter(one_way.map(|(_, is_partial)| is_partial));
+        assert!(are_partial.len() > 700 && !are_partial.contains(&false));
+    }
+}
+
+#[test]
+fn the_clocks_of_long_pipes_are_compared_beyond_their_starts() {
+    let (a, b) = split(&long_traffic());
+    let stepped = [during(&b, 0..118), shifted(&during(&b, 118..999), 3 * SECOND)].concat();
+    for b in [shifted(&during(&b, 70..999), 3 * SECOND), stepped] {
+        assert!(run_both(&[("a", pcap(&a)), ("b", pcap(&b))], "a b").marked().contains(&true));
+    }
+}
+
+#[test]
+fn an_endless_stream_that_is_no_capture_is_refused_and_ends_the_other_pipes() {
+    let folder = Folder::of(&[]);
+    let (path, _) = (folder.make_pipe("text"), folder.make_pipe("silent"));
+    std::thread::spawn(move || {
+        let mut pipe = File::options().write(true).open(path).unwrap();
+        while pipe.write_all(&b"It ran on a Monday. ".repeat(1000)).is_ok() {}
+    });
+    let error = folder.try_run("silent text").err().unwrap().to_string();
+    assert!(error.contains("text: is not"), "{error}");
+}
 
 #[test]
 fn one_writer_may_be_far_ahead_in_one_of_its_pipes() {

@@ -87,12 +87,19 @@ fn a_link_that_is_silent_for_longer_than_its_files_last_lacks_none() {
     assert!(!run(&by_minute(&light(120))).partial().contains(&true));
 }
 
+/// The refusal of a tap's files names the two that overlap.
+#[track_caller]
+fn assert_overlap_is_refused(folder: &Folder, arguments: &str, [earlier, later]: [&str; 2]) {
+    let error = folder.try_run(arguments).err().expect("they are read").to_string();
+    let names_both = error.contains(&format!("{later} begins")) && error.contains(&format!("{earlier} ends"));
+    assert!(names_both && error.contains("mergecap -a"), "{error}");
+}
+
 #[test]
-fn a_file_that_is_left_out_for_its_overlap_is_a_gap_for_all_its_time() {
+fn files_that_overlap_are_refused_as_one_tap() {
     let (clients, servers) = split(&light(1));
-    let run = Folder::of(&[("tx", pcap(&clients)), ("rx", pcap(&servers))]).run("t=tx t=rx");
-    assert!(run.faults[0].contains("not read"), "{:?}", run.faults);
-    assert!(!run.partial().contains(&false), "a record is whole");
+    let folder = Folder::of(&[("t.pcap", pcap(&clients)), ("t.pcap1", pcap(&servers))]);
+    assert_overlap_is_refused(&folder, "t=*", ["t.pcap", "t.pcap1"]);
 }
 
 #[test]
@@ -104,18 +111,19 @@ fn a_file_is_not_left_out_for_a_step_back_at_the_end_of_the_one_before() {
     assert_eq!(run.partial()[300..], [false; 60]);
 }
 
-/// An open bug: see journal/bugs/step-at-the-end-of-a-file.md.
+/// So few frames may as well be strays at the end of another tap's capture.
 #[test]
-#[should_panic(expected = "not read")]
-fn a_step_back_among_the_last_frames_of_a_file_loses_no_file() {
+fn a_step_back_among_the_last_frames_of_a_file_loses_no_file_or_is_refused() {
     let before = during(&light(1), 0..100);
     let frames = [before.clone(), shifted(&during(&light(1), 100..999), -30 * SECOND)].concat();
     let whole = Folder::of(&[("t.pcap", pcap(&frames))]).run("t=*");
-    for frames_after in [65, 64, 40, 9, 2] {
+    let cut = |frames_after: usize| {
         let (first, second) = frames.split_at(before.len() + frames_after);
-        let run = Folder::of(&[("t.pcap", pcap(first)), ("t.pcap1", pcap(second))]).run("t=*");
-        assert_eq!(run.faults, [""; 0]);
-        assert!(run == whole, "{frames_after}");
+        Folder::of(&[("t.pcap", pcap(first)), ("t.pcap1", pcap(second))])
+    };
+    assert!(cut(65).run("t=*") == whole);
+    for frames_after in [64, 40, 9, 2] {
+        assert_overlap_is_refused(&cut(frames_after), "t=*", ["t.pcap", "t.pcap1"]);
     }
 }
 
@@ -123,8 +131,8 @@ fn a_step_back_among_the_last_frames_of_a_file_loses_no_file() {
 fn a_stray_timestamp_at_the_end_of_a_file_hides_no_overlap() {
     let (mut clients, servers) = split(&light(1));
     clients.last_mut().unwrap().time_us = START_US;
-    let run = Folder::of(&[("tx", pcap(&clients)), ("rx", pcap(&during(&servers, 5..999)))]).run("t=tx t=rx");
-    assert!(run.faults[0].contains("not read"), "{:?}", run.faults);
+    let folder = Folder::of(&[("tx", pcap(&clients)), ("rx", pcap(&during(&servers, 5..999)))]);
+    assert_overlap_is_refused(&folder, "t=tx t=rx", ["tx", "rx"]);
 }
 
 /// It cannot be known: see journal/bugs/rotations-of-light-links.md.
@@ -215,9 +223,7 @@ fn a_taps_number_after_the_time_is_no_part_of_it() {
     assert_eq!(run(&files).taps.len(), 2);
 }
 
-/// An open bug: see journal/bugs/stray-at-the-start-of-a-file.md.
 #[test]
-#[should_panic(expected = "seem to be files of one rotation")]
 fn a_taps_number_after_a_time_without_seconds_is_no_part_of_it() {
     let (clients, servers) = split(&light(1));
     let rename = |(name, bytes): (String, _)| (name.replace("00.pcap", "-01.pcap"), bytes);
@@ -235,21 +241,53 @@ fn taps_whose_names_differ_only_in_their_clocks_time_are_no_broken_rotation() {
     }
 }
 
-/// An open bug: see journal/bugs/stray-at-the-start-of-a-file.md.
 #[test]
-#[should_panic(expected = "the stray has a whole record")]
-fn a_stray_timestamp_from_before_a_named_rotation_has_no_whole_record() {
+fn a_stray_timestamp_from_before_a_named_rotation_is_refused() {
     let mut files = by_minute(&light(1));
     let mut third = during(&light(1), 120..180);
     third[0].time_us -= 3600 * SECOND;
     files[2].1 = pcap(&third);
     assert_refused(&files, [2, 0]);
-    assert!(folder(&files).run("east=east").partial()[0], "the stray has a whole record");
+    assert_overlap_is_refused(&folder(&files), "east=east", [&files[2].0, &files[0].0]);
+    let files = with_a_stray();
+    assert_overlap_is_refused(&folder(&files), "east=east", [&files[1].0, &files[2].0]);
 }
 
-/// An open bug: see journal/bugs/stray-at-the-start-of-a-file.md.
 #[test]
-#[should_panic(expected = "the rotation is split")]
 fn a_stray_timestamp_between_just_two_files_does_not_split_them() {
-    assert_refused(&with_a_stray()[1..3], [0, 1]);
+    for names in [["e-20260101-000000", "e-20260101-000100"], ["e1", "e2"]] {
+        let parts = [during(&light(1), 0..60), during(&light(1), 60..120)];
+        // The first frames of the later file are early, or the last of the earlier one are late.
+        for (at, strays, by_s) in
+            [(1, 1, -3), (1, 1, -59), (1, 3, -30), (1, 1, -3600), (0, 1, 30), (0, 3, 3600)]
+        {
+            let mut parts = parts.clone();
+            let from = if at == 0 { parts[0].len() - strays } else { 0 };
+            parts[at][from..][..strays].iter_mut().for_each(|frame| frame.time_us += by_s * SECOND);
+            assert_refused(&[0, 1].map(|at| (format!("east/{}.pcap", names[at]), pcap(&parts[at]))), [0, 1]);
+        }
+    }
+}
+
+#[test]
+fn a_step_back_by_a_whole_file_does_not_split_a_rotation() {
+    let mut files = by_minute(&light(1));
+    for (at, file) in (0..).zip(&mut files).skip(3) {
+        file.1 = pcap(&shifted(&during(&light(1), 60 * at..60 * at + 60), -59 * SECOND));
+    }
+    assert_refused(&files, [2, 3]);
+}
+
+#[test]
+fn numbered_taps_are_told_apart_if_some_run_together_and_the_others_lie_in_their_time() {
+    let (mut clients, servers) = split(&light(1));
+    clients[500].time_us += 86_400 * 365 * SECOND;
+    let brief = download(1, 5 * SECOND, 1, 1000);
+    let files = Vec::from_iter(
+        (1..)
+            .zip([clients, servers, brief])
+            .map(|(at, frames)| (format!("east/tap{at}.pcap"), pcap(&frames))),
+    );
+    assert_eq!(run(&files).taps, ["tap1", "tap2", "tap3"]);
+    assert_refused(&files[1..], [0, 1]);
 }

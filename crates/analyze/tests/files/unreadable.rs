@@ -27,11 +27,10 @@ fn a_tap_of_which_nothing_can_be_read_is_refused_by_its_link_type_or_tunnel() {
 }
 
 #[test]
-fn a_long_pipe_fails_at_its_end() {
+fn a_long_pipe_is_refused_like_a_file() {
     let folder = Folder::of(&[]);
     folder.add_pipe("pipe", wireless(pcap(&download(1, 0, 20_000, 100))));
-    let run = folder.run("pipe");
-    assert!(run.records.is_empty() && run.faults.len() == 1 && run.faults[0].contains("link type 127"));
+    assert!(folder.try_run("pipe").is_err_and(|error| error.to_string().contains("link type 127")));
 }
 
 #[test]

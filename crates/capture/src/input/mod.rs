@@ -33,14 +33,6 @@ impl Input {
         &self.buffer[self.start - len..self.start]
     }
 
-    pub fn position(&self) -> usize {
-        self.start
-    }
-
-    pub fn taken_since(&self, position: usize) -> &[u8] {
-        &self.buffer[position..self.start]
-    }
-
     /// The unread bytes, and the position that taking them moves on.
     #[inline(always)]
     pub fn lend(&mut self) -> (&[u8], &mut usize) {

@@ -156,11 +156,6 @@ impl Records {
         pcapng::is_header(self.input.unread())
     }
 
-    /// How many records have been taken.
-    pub fn frames(&self) -> u64 {
-        self.frames
-    }
-
     /// Skips the rest, and says whether the decompressor complains. Only a checksum at the end may show that
     /// earlier bytes were wrong.
     pub fn ends_corrupt(&mut self) -> bool {
@@ -185,24 +180,6 @@ impl Records {
     pub fn all_buffered(&mut self) -> Buffered<'_> {
         let (unread, position) = self.input.lend();
         Buffered::new(&self.format, unread, position, &mut self.frames)
-    }
-
-    /// How far the buffer has been read. It holds until the buffer is filled again.
-    pub fn position(&self) -> usize {
-        self.input.position()
-    }
-
-    /// The records that [`Records::all_buffered`] has given out since `position`, each with its frame's bytes.
-    #[inline(always)]
-    pub fn taken_since(&self, position: usize) -> impl Iterator<Item = (Record, &[u8])> {
-        let mut rest = self.input.taken_since(position);
-        std::iter::from_fn(
-            #[inline(always)]
-            move || {
-                let record = self.format.usual_record(rest)?;
-                Some((record, &rest.split_off(..record.len)?[record.data_at..][..record.data_len]))
-            },
-        )
     }
 
     /// The next record, if it is already at the front of the buffer and reports no drops.

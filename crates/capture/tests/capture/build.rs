@@ -106,9 +106,7 @@ fn drain_with_bursts(
             frames.push(seen(frame, repair.restamped));
             assert_eq!(file.repair(), repair);
             let Some(burst) = file.burst() else { continue };
-            let taken = Vec::from_iter(burst.at_most(burst_frames).map(|frame| seen(frame, false)));
-            assert!(file.last_burst(0).map(|frame| seen(frame, false)).eq(taken.iter().cloned()));
-            frames.extend(taken);
+            frames.extend(burst.at_most(burst_frames).map(|frame| seen(frame, false)));
         }
         Ok(())
     });

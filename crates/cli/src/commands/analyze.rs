@@ -5,6 +5,7 @@ use std::io::{BufWriter, stdout};
 use std::num::NonZero;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -67,19 +68,23 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
     let max_skew = Duration::from_micros(settings.rules.max_skew_us);
-    // Pipes end by themselves at a signal, once all that was taken from them is counted.
-    let (stop_pipes, are_pipes) = (Arc::default(), crosstap_inputs::are_pipes(&args.files));
-    if are_pipes {
+    let stop_pipes = Arc::<AtomicBool>::default();
+    if crosstap_inputs::has_pipe(&args.files) {
         process::set_on_signal(&stop_pipes)?;
     }
     let (threads, memory_bytes) = (settings.usable_threads(), settings.memory_bytes as u64);
     let inputs = agents::open_inputs(&args.files, max_skew, threads, memory_bytes, Arc::clone(&stop_pipes))?;
+    // What a signal has cut short cannot be read again, so no further signal stops its analysis.
+    let was_signalled = stop_pipes.load(Ordering::SeqCst);
     let taps = open_taps(inputs.with_complete(args.complete.is_stated), settings.rules)?;
     let mut analysis = Analysis::new(taps, settings)?;
     let labels = analysis.labels(groups);
     analysis.on_progress(progress_printer());
-    if !are_pipes {
-        [stop_pipes, analysis.stop_flag()].iter().try_for_each(process::set_on_signal)?;
+    if was_signalled {
+        eprintln!("analysing what the pipes gave before the signal");
+    } else {
+        process::set_on_signal(&analysis.stop_flag())?;
+        analysis.stop_flag().fetch_or(stop_pipes.load(Ordering::SeqCst), Ordering::SeqCst);
     }
     let outcome = if let Some(address) = &args.out {
         analysis.export(address, labels)?

@@ -58,6 +58,17 @@ fn a_pipe_and_consecutive_files_in_any_order_equal_the_one_file() {
 }
 
 #[test]
+fn a_pipe_that_cannot_be_copied_is_refused_and_a_redirected_file_needs_no_copy() {
+    let dir = folder(&[("a.pcap", &capture(0, 100))]);
+    let (input, mut pipe) = std::io::pipe().unwrap();
+    std::io::Write::write_all(&mut pipe, &capture(0, 100)).unwrap();
+    let mut command = analyze(&dir, "-");
+    fail_with(command.env("TMPDIR", "absent").stdin(input), "cannot be copied into absent; set TMPDIR");
+    let file = File::open(dir.path().join("a.pcap")).unwrap();
+    assert_eq!(rows(analyze(&dir, "-").env("TMPDIR", "absent").stdin(file)).len(), 1);
+}
+
+#[test]
 fn taps_that_follow_each_other_in_time_draw_a_warning() {
     let dir = folder(&[("xaa", &capture(0, 3000)), ("xab", &capture(3000, 3000)), ("b", &capture(1, 3000))]);
     let warns = |words| {
@@ -73,10 +84,7 @@ fn files_are_never_mixed_up_in_silence() {
     fail_with(&mut analyze(&dir, "a.1.pcap a.2.pcap"), "a.1.pcap and a.2.pcap would both be tap \"a\"");
     fail_with(&mut analyze(&dir, "a.1.pcap a=a.2.pcap"), "would both be tap \"a\"");
     fail_with(&mut analyze(&dir, "t=a.1.pcap t=./a.1.pcap"), "is given twice");
-    fail_with(
-        &mut analyze(&dir, "t=a.1.pcap t=a.2.pcap"),
-        "a.2.pcap: not read, because it begins before a.1.pcap ends",
-    );
+    fail_with(&mut analyze(&dir, "t=a.1.pcap t=a.2.pcap"), "a.2.pcap begins 2.989 s before a.1.pcap ends");
 }
 
 #[test]

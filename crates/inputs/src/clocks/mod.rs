@@ -7,7 +7,6 @@ mod discord;
 mod far_ties;
 mod network;
 mod pair;
-mod recheck;
 mod senders;
 mod steps;
 
@@ -19,7 +18,6 @@ use rayon::prelude::*;
 
 use self::network::{Network, Offset};
 use self::pair::{Comparison, Delays};
-pub use self::recheck::Recheck;
 pub use self::steps::{StepFinder, Steps};
 use crate::early::{self, Attempt, Early, EarlyReader};
 use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
@@ -99,12 +97,7 @@ pub fn align<R: EarlyReader>(
         );
     }
     if network.conflicts().next().is_none() {
-        let kept = wholes.as_ref().filter(|_| taps.iter().any(CapturedTap::has_long_pipe));
-        let kept = kept.map(|wholes| wholes.iter().map(Sample::sightings_only).collect());
         mark_discord(taps, &samples, wholes, &network, &offsets, tolerance_us);
-        if let Some(wholes) = kept {
-            recheck::prepare(taps, &samples, wholes, offsets, tolerance_us);
-        }
     }
     early
 }

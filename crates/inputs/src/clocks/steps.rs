@@ -44,14 +44,13 @@ struct Captures {
 }
 
 impl Captures {
-    /// `None` for a pipe that cannot be read twice.
-    fn of(tap: &CapturedTap) -> Option<Captures> {
-        tap.files.iter().all(|file| file.is_repeatable()).then(|| Captures {
+    fn of(tap: &CapturedTap) -> Captures {
+        Captures {
             name: tap.name.clone(),
             files: tap.files.clone(),
             interfaces: tap.interfaces.clone(),
             offset_us: tap.clock_offset_us,
-        })
+        }
     }
 
     fn sample_from(&self, stamp_us: u64) -> Sample {
@@ -125,8 +124,8 @@ impl StepFinder {
         peers: impl Iterator<Item = &'a CapturedTap>,
         tolerance_us: i64,
     ) -> Option<StepFinder> {
-        let peers: Vec<_> = peers.filter_map(Captures::of).take(MAX_PEERS).collect();
-        let own = Captures::of(tap).filter(|_| !peers.is_empty() && !sample.is_whole)?;
+        let peers: Vec<_> = peers.map(Captures::of).take(MAX_PEERS).collect();
+        let own = (!peers.is_empty() && !sample.is_whole).then(|| Captures::of(tap))?;
         let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us as u64);
         let senders = Senders::default();
         Some(StepFinder {

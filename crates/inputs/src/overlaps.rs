@@ -1,0 +1,119 @@
+//! Refuses files that neither follow each other nor run together.
+//!
+//! A rotation with a stray timestamp or a clock step at a change of file looks like the captures of several taps. Split,
+//! it would have its clocks "corrected". Joined, two taps would have their packets counted twice. Only the user can tell.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use anyhow::{anyhow, ensure};
+use crosstap_capture::MAX_OVERLAP_US;
+
+use crate::grouping::{Files, follows_in_time, in_order, split_by};
+use crate::input::Input;
+use crate::names::Serial;
+use crate::tap::CapturedTap;
+use crate::{clocks, seconds};
+
+/// Refuses a tap with a file that begins before the one before it ends.
+pub fn refuse_within_tap(tap: &CapturedTap) -> anyhow::Result<()> {
+    for [earlier, later] in tap.files.array_windows() {
+        let Some(first_us) = later.head.first_us else { break };
+        if earlier.contents.order_of(&tap.interfaces).last_us <= first_us + MAX_OVERLAP_US {
+            continue;
+        }
+        // That highest timestamp may be a stray, or from before a step back.
+        let Some(mut capture) = earlier.open_preview(&tap.interfaces) else { continue };
+        capture.expect_file(Some(first_us));
+        while let Ok(Some(_)) = capture.next_frame() {}
+        let overlap_us = capture.reached_us().saturating_sub(first_us);
+        ensure!(
+            overlap_us <= MAX_OVERLAP_US,
+            "{} begins {} before {} ends, so they cannot both be tap {}; write a NAME= for each if they are two taps'; \
+             if a timestamp is stray or the clock stepped back, join the files with `mergecap -a`",
+            later.name(),
+            seconds(overlap_us),
+            earlier.name(),
+            tap.name,
+        );
+    }
+    Ok(())
+}
+
+/// Takes like-named files, in groups that are to be a tap each. Where their names could be one rotation's, some groups
+/// must run together, and each of the others must have its middle in the time of one of those.
+pub fn refuse_split_rotation(groups: &[Files], tolerance_us: i64) -> anyhow::Result<()> {
+    let timed =
+        |files: &Files| Files::from_iter(files.iter().filter(|file| file.head.first_us.is_some()).cloned());
+    let groups = Vec::from_iter(groups.iter().map(timed).filter(|files| !files.is_empty()));
+    let group_of = BTreeMap::from_iter(
+        groups.iter().enumerate().flat_map(|(at, files)| files.iter().map(move |file| (&file.path, at))),
+    );
+    let runs = Vec::from_iter(groups.iter().map(|files| Run::of(files, tolerance_us as u64)));
+    let serial = Serial::of(group_of.keys().map(|path| path.as_path()));
+    for files in split_by(in_order(groups.concat()), |file| serial.rest(&file.path)) {
+        let members = BTreeSet::from_iter(files.iter().map(|file| group_of[&file.path]));
+        let others = |at: usize| members.iter().filter(move |&&other| other != at).map(|&other| &runs[other]);
+        let runs_with_another =
+            |&&at: &&usize| others(at).any(|other| other.holds(&runs[at]) && runs[at].holds(other));
+        let together = Vec::from_iter(members.iter().filter(runs_with_another).map(|&at| &runs[at]));
+        let is_tap = |&at: &usize| {
+            together.iter().any(|run| run.holds(&runs[at]))
+                || others(at).any(|other| other.is_on_another_clock(&runs[at], serial.is_date, tolerance_us))
+        };
+        let splits = || files.array_windows().filter(|[a, b]| group_of[&a.path] != group_of[&b.path]);
+        if let Some(first) = splits().next().filter(|_| !members.iter().all(is_tap)) {
+            let [earlier, later] = splits().find(|[a, b]| !follows_in_time(a, b)).unwrap_or(first);
+            return Err(anyhow!(
+                "{} and {} are named like files of one rotation, but its files neither all follow each other nor run \
+                 together; write a NAME= before each tap's files or folder; if a timestamp is stray or the clock \
+                 stepped back, join the files with `mergecap -a`",
+                earlier.name(),
+                later.name(),
+            ));
+        }
+    }
+    Ok(())
+}
+
+/// The time of files that follow each other.
+struct Run {
+    first: Arc<Input>,
+    /// Widened by what clocks may differ.
+    span_us: RangeInclusive<u64>,
+    middle_us: u64,
+}
+
+impl Run {
+    fn of(files: &Files, tolerance_us: u64) -> Run {
+        let orders = || files.iter().map(|file| file.contents.order);
+        let frames: u128 = orders().map(|order| u128::from(order.frames)).sum();
+        let sum_us: u128 = orders().map(|order| u128::from(order.frames) * u128::from(order.middle_us)).sum();
+        let (first_us, last_us) = (files[0].head.first_us, orders().map(|order| order.last_us).max());
+        Run {
+            first: files[0].clone(),
+            span_us: first_us.unwrap_or(0).saturating_sub(tolerance_us)..=last_us.unwrap_or(0) + tolerance_us,
+            middle_us: (sum_us / frames.max(1)) as u64,
+        }
+    }
+
+    fn holds(&self, other: &Run) -> bool {
+        self.span_us.contains(&other.middle_us)
+    }
+
+    /// Whether they run together once a clock is corrected. Dated files that adjoin prove nothing, since what a later
+    /// one resends also looks like the same traffic.
+    fn is_on_another_clock(&self, other: &Run, is_dated: bool, tolerance_us: i64) -> bool {
+        let mut pair = [&self.first, &other.first];
+        pair.sort_by_key(|file| file.head.first_us);
+        !(is_dated && adjoins(pair[0], pair[1]))
+            && clocks::show_the_same_traffic(pair[0], pair[1], tolerance_us)
+    }
+}
+
+/// Whether a file follows after a silence that is shorter than the one before it lasts.
+fn adjoins(earlier: &Input, later: &Input) -> bool {
+    let halfway_us = earlier.head.first_us.zip(later.head.first_us).map(|(a, b)| a.midpoint(b));
+    follows_in_time(earlier, later) && halfway_us.is_some_and(|us| earlier.end_by(us).is_none())
+}
