@@ -48,7 +48,7 @@ impl FullState {
         if has_overflowed(client) || has_overflowed(server) || count == u32::MAX {
             partial_reasons.insert(PartialReason::Overflow);
         }
-        if client.has(SeenFlags::AMBIGUOUS) || server.has(SeenFlags::AMBIGUOUS) {
+        if (client.seen | server.seen).contains(SeenFlags::AMBIGUOUS) || self.has_uncounted_layers() {
             partial_reasons.insert(PartialReason::Ambiguous);
         }
         Record {

@@ -6,7 +6,8 @@ use super::{
     BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, MAX_IDS_APART, is_distinctive, lacks_id_and_timestamp,
 };
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
-use crate::seq::{SegmentExt, SeqNumber, ShortTime};
+use crate::fit::timestamps::SAME_CLOCK;
+use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{
     Ack, Context, LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, Stream, TICK_US,
 };
@@ -22,6 +23,8 @@ pub struct LatestPacket<'a> {
     pub time_us: ShortTime,
     pub stream: &'a Stream,
     pub ack: Option<SeqNumber>,
+    /// The newest TSval that it has shown.
+    pub ts_val: Option<Timestamp>,
     /// The direction's RTT sample was taken at this vantage.
     pub is_timed: bool,
     /// It is the direction's first packet, which is seldom a duplicate ACK. Other taps may have shown it too.
@@ -107,10 +110,9 @@ impl LatestPacket<'_> {
         {
             return false;
         }
-        if segment.marks.any(Marks::TIMESTAMPS) && sender.has(SeenFlags::TIMESTAMPS) {
+        if let Some(ts_val) = self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) {
             // How much longer than the latest packet it took to reach the tap.
-            let held_us =
-                (sender.ts_val - segment.ts_val()).saturating_mul(TICK_US).saturating_add(silence_us);
+            let held_us = (ts_val - segment.ts_val()).saturating_mul(TICK_US).saturating_add(silence_us);
             return (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us);
         }
         // Some stacks retransmit with the old ID, but not so soon.
@@ -151,13 +153,13 @@ impl LatestPacket<'_> {
             .filter(|&ids| segment.ip_id != 0 && ids <= most)
     }
 
-    pub(super) fn silence_us(&self, segment: &Segment) -> u32 {
+    pub fn silence_us(&self, segment: &Segment) -> u32 {
         segment.short_time() - self.time_us
     }
 
     /// How much of a segment the vantage has shown: all, none, or its head up to a hole or the stream's `next`.
     #[inline]
-    pub(super) fn seen_span(&self, segment: &Segment) -> u32 {
+    pub fn seen_span(&self, segment: &Segment) -> u32 {
         if self.stream.start.is_after(segment.seq()) && self.context.start_is_comparable {
             return 0;
         }
@@ -168,10 +170,11 @@ impl LatestPacket<'_> {
 
     /// Whether a segment's IP ID, acknowledgement or timestamp shows that it was sent after the latest
     /// packet.
-    pub(super) fn is_older_than(&self, segment: &Segment) -> bool {
+    pub fn is_older_than(&self, segment: &Segment) -> bool {
         Fingerprint::of(segment).counts_up_from(self.fingerprint)
             || Ack::of(segment, self.ack) == Ack::Advances
-            || self.sender.has_older_timestamp_than(segment)
+            || (segment.marks.any(Marks::TIMESTAMPS)
+                && self.ts_val.is_some_and(|ts_val| (1..=SAME_CLOCK).contains(&(segment.ts_val() - ts_val))))
     }
 
     /// The segment being timed, usually the first of its burst, comes again: at once, or with its old

@@ -6,7 +6,7 @@
 
 use super::loss_between::PARTIAL_SHARE;
 use super::{Vantage, Vantages};
-use crate::connection::HalfConnection;
+use crate::connection::{FullState, HalfConnection};
 use crate::sequence::Stream;
 
 /// Two layers of two.
@@ -69,5 +69,19 @@ impl HalfConnection {
         let count = layers.clone().count() as u64;
         (count > 1 && layers.all(|layer| layer.len() > 1) && (is_shared_out(self) || is_shared_out(peer)))
             .then_some(count)
+    }
+}
+
+impl FullState {
+    /// Whether a direction crosses sprayed layers that its TTLs do not count, so that nothing bounds its copies.
+    pub fn has_uncounted_layers(&self) -> bool {
+        let [low, high] = &self.halves;
+        let is_layered = |side: &HalfConnection| {
+            side.vantages.as_ref().is_some_and(|own| own.all_see_part_of(&side.stream))
+        };
+        let is_uncounted = |side: &HalfConnection, peer| {
+            side.vantages.as_ref().is_some_and(|own| own.list.len() > 2) && side.layers(peer).is_none()
+        };
+        (is_layered(low) || is_layered(high)) && (is_uncounted(low, high) || is_uncounted(high, low))
     }
 }

@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use crosstap_packet::{Flags, Segment, TapId};
 use smallvec::SmallVec;
 
-use super::route::Hop;
+use super::route::{Hop, UNSEEN_FLIGHT};
 use super::{Extras, Vantage, Vantages};
 use crate::connection::HalfConnection;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
@@ -84,6 +84,8 @@ const LONGEST_LEAD_US: u32 = 1_000_000;
 pub(super) const PARTIAL_SHARE: u64 = 5;
 /// Fewer bytes than this may be missing by chance.
 const PARTIAL_BYTES: u64 = 6_000;
+/// Fewer ranges than this may be missing through a tap's outages.
+const PARTIAL_RANGES: u32 = 3;
 
 impl Vantages {
     /// Whether the vantages are in series and yet each lacks much of `union`. That happens when packets cross
@@ -134,7 +136,7 @@ impl Vantages {
     pub(super) fn losses(&self, hops: &[Hop], ack: Option<SeqNumber>) -> SmallVec<[(Link, u32); 4]> {
         let known = self.link_losses().iter().filter(|entry| !entry.is_only_booked);
         let mut losses: SmallVec<[_; 4]> = known.map(|entry| (entry.link, entry.settled)).collect();
-        for hop in hops {
+        for hop in hops.iter().filter(|hop| !self.has_sampled_end(hop, ack)) {
             let lost = self.lost_on(hop, ack);
             match losses.iter_mut().find(|(link, _)| *link == hop.link()) {
                 Some((_, sum)) => *sum = sum.saturating_add(lost),
@@ -142,6 +144,20 @@ impl Vantages {
             }
         }
         losses
+    }
+
+    /// Whether one of a link's taps keeps skipping bytes that arrive, and that the other shows. Its repeats then say
+    /// nothing of loss.
+    fn has_sampled_end(&self, hop: &Hop, ack: Option<SeqNumber>) -> bool {
+        let [up, down] = [&hop.up.stream, &hop.down.stream].map(|stream| {
+            let (arrived, mut skipped) = (ack.unwrap_or(stream.next - UNSEEN_FLIGHT), stream.capture_loss());
+            let holes = stream.holes().filter(|hole| !hole.end.is_after(arrived));
+            holes.for_each(|hole| skipped.add(hole.end - hole.start));
+            skipped
+        });
+        let span = u64::from(hop.up.stream.next - hop.up.stream.start).max(self.copied_bytes);
+        up.count.abs_diff(down.count) >= PARTIAL_RANGES
+            && up.bytes.abs_diff(down.bytes) > span / PARTIAL_SHARE
     }
 
     /// Keeps the losses so far, before the route changes. The vantages' repeats then count anew.
@@ -272,7 +288,7 @@ impl Vantage {
 }
 
 /// The holes that opened between two taps, and that the second saw filled.
-fn filled_behind(up: &Vantage, down: &Vantage) -> u32 {
+pub(super) fn filled_behind(up: &Vantage, down: &Vantage) -> u32 {
     let fills = |counters: SequenceCounters| {
         counters.retransmissions_into_holes().saturating_add(counters.unclassified)
     };

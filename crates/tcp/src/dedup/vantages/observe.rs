@@ -7,7 +7,7 @@ use super::stall::Progress;
 use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
-use crate::seq::{MAX_WINDOW, SegmentExt};
+use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber};
 use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, fits_timer};
 
 /// The unit of a vantage's `lag`.
@@ -32,8 +32,8 @@ pub(super) struct PlacedSighting<'a> {
     pub(super) timely: bool,
     /// Its acknowledgement or timestamp is beyond all that was seen.
     pub(super) has_newer_numbers: bool,
-    /// The receiver is seen not to have acknowledged it.
-    pub(super) is_unacknowledged: bool,
+    /// The receiver's acknowledgement, if it is seen not to cover the segment.
+    pub(super) awaited: Option<SeqNumber>,
     /// The silence before it was as long as a retransmission timer.
     pub(super) ends_timeout: bool,
     /// Its place in the union of the vantages.
@@ -81,7 +81,8 @@ impl HalfConnection {
         context: &Context,
     ) -> (Observation, bool) {
         let mut vantages = self.take_vantages();
-        let outcome = match vantages.find(tap, segment.ttl) {
+        let was_timing = (self.tap, self.ttl) == (tap, segment.ttl) || self.ttl == 0;
+        let (mut observed, counted) = match vantages.find(tap, segment, self, context) {
             Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
                 Copied::Head(head) if head < segment.span() => {
@@ -108,7 +109,9 @@ impl HalfConnection {
             }
         };
         self.vantages = Some(vantages);
-        outcome
+        // A first packet with another TTL may have been injected on the way.
+        observed.timed &= was_timing || self.ttl != segment.ttl || observed.moved;
+        (observed, counted)
     }
 
     fn observe_in_vantage(
@@ -120,9 +123,6 @@ impl HalfConnection {
         context: &Context,
     ) -> (Observation, bool) {
         let (tap, ttl) = (vantages.list[at].tap, vantages.list[at].ttl);
-        if (self.tap, self.ttl) == (tap, 0) {
-            self.ttl = ttl;
-        }
         // A vantage that is alone keeps no stream of its own: the direction's is the same.
         if vantages.active().count() == 1 {
             if vantages.list[at].active {
@@ -149,13 +149,19 @@ impl HalfConnection {
         }
         let (was_in_series, repeats_before) =
             (vantages.in_series() && !sighting.joins, vantages.list[at].repeats());
-        vantages.update_series_score(&sighting, self);
+        let overlaps = vantages.update_series_score(&sighting, self);
+        let counted_before = self.stream.counters();
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
         let (mut observed, counted) = if vantages.in_series() && !joins_in_front {
             self.observe_in_series(vantages, &sighting, context)
         } else {
             (self.observe_in_parallel(&mut vantages.list[at], &sighting, context), true)
         };
+        if let Some(overlap) =
+            vantages.extras.as_mut().and_then(|extras| extras.overlap.as_mut()).filter(|_| overlaps)
+        {
+            overlap.add(segment, counted_before, self.stream.counters());
+        }
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
         if let Some(twin) = twin {
@@ -165,7 +171,8 @@ impl HalfConnection {
         } else if let repeats @ 1.. = vantages.list[at].repeats().saturating_sub(repeats_before) {
             vantages.note_repeats(at, segment, repeats, counted, context);
         }
-        if vantages.in_series() && is_ordinary(segment) {
+        // A retransmission may come from a proxy between the taps, so it starts no probe.
+        if vantages.in_series() && is_ordinary(segment) && !(counted && sighting.coverage.repeated > 0) {
             vantages.probe.time(&mut vantages.list, at, segment, fingerprint, counted, context.lag_us);
         }
         if counted {
@@ -240,8 +247,7 @@ impl HalfConnection {
             // A device between taps in series may shift the timestamps.
             has_newer_numbers: Ack::of(segment, self.highest_ack()) == Ack::Advances
                 || (!vantages.series_score.is_proof() && self.has_older_timestamp_than(segment)),
-            is_unacknowledged: context.clocks_agree
-                && context.ack.is_some_and(|ack| segment.end().is_after(ack)),
+            awaited: context.ack.filter(|&ack| context.clocks_agree && segment.end().is_after(ack)),
             ends_timeout: fits_timer(context.silence_us, context.rtt),
             coverage: self.mark_seen(segment, lagging, context),
         }

@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use crosstap_packet::{Flags, Segment};
 use smallvec::SmallVec;
 
-use super::loss_between::Link;
+use super::loss_between::{Link, filled_behind};
 use super::observe::PlacedSighting;
 use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags};
@@ -20,7 +20,7 @@ use crate::stored::{Stored, stored_struct};
 /// A shorter round trip between two taps may be the jitter of their stamps.
 const LEAST_ROUND_TRIP_US: i64 = 200;
 /// With the acknowledgements unseen, bytes this far behind the newest are taken to have arrived.
-const UNSEEN_FLIGHT: u32 = 1 << 20;
+pub(super) const UNSEEN_FLIGHT: u32 = 1 << 20;
 
 /// Two neighbours on the route.
 #[derive(Clone, Copy)]
@@ -202,5 +202,9 @@ fn upstream_votes(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i3
     let by_time = round_trip_us.filter(|us| us.abs() >= LEAST_ROUND_TRIP_US).map_or(0, i64::signum) as i32;
     let by_ttl = if own.ttl == 0 || other.ttl == 0 { 0 } else { own.ttl.cmp(&other.ttl) as i32 };
     let shown = |vantage: &Vantage| (vantage.repeats(), !vantage.is_cut_off());
-    4 * by_time + 3 * by_ttl + 2 * shown(own).cmp(&shown(other)) as i32
+    let by_loss = shown(own).cmp(&shown(other)) as i32;
+    let (up, down) = if by_loss > 0 { (own, other) } else { (other, own) };
+    // Repeats alone may be those of a proxy, which sets the TTL too.
+    let is_borne_out = down.is_cut_off() || filled_behind(up, down) > 0;
+    6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
 }

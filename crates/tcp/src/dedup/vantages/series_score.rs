@@ -7,13 +7,14 @@
 
 use crosstap_packet::{Flags, Marks};
 
-use super::Vantages;
 use super::ack_evidence::AckEvidence;
 use super::observe::PlacedSighting;
+use super::overlap::Overlap;
+use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
-use crate::sequence::Ack;
+use crate::sequence::{Ack, LONG_HOLD_US};
 use crate::stored::{Reader, Stored};
 
 /// What the score gains when a packet looks like the copy of one that another vantage has seen.
@@ -60,9 +61,14 @@ impl Stored for SeriesScore {
 
 impl Vantages {
     /// Scores a sighting. If that turns the vantages from parallel to series, it prepares their streams.
-    pub(super) fn update_series_score(&mut self, sighting: &PlacedSighting, sender: &HalfConnection) {
+    /// Returns whether it belongs to the [`Overlap`].
+    pub(super) fn update_series_score(
+        &mut self,
+        sighting: &PlacedSighting,
+        sender: &mut HalfConnection,
+    ) -> bool {
         if self.series_score.is_proof() {
-            return;
+            return false;
         }
         let PlacedSighting { segment, joins, .. } = *sighting;
         let (is_syn, before) = (segment.flags.any(Flags::SYN), self.series_score.0);
@@ -77,13 +83,43 @@ impl Vantages {
             Some(false) if !joins && segment.span() == 0 => -MATCH,
             _ => self.match_score(sighting, sender),
         };
+        let carries_on = !joins && segment.seq() == self.list[sighting.at].stream.next;
+        let mut overlap = self.extras.as_ref().and_then(|extras| extras.overlap);
+        let is_own = |overlap: &Overlap| usize::from(overlap.vantage) == sighting.at;
+        overlap.iter_mut().filter(|own| is_own(own)).for_each(|own| own.has_joining_packet &= carries_on);
+        // A vantage that skips nothing shares no packets out, whatever the others skip.
+        let sees_all =
+            carries_on && segment.len > 0 && (before > 0 || overlap.is_some_and(|own| is_own(&own)));
+        // Had the route moved with that packet, this vantage would have fallen silent.
+        let outlives_join =
+            sees_all && sighting.is_new() && overlap.is_some_and(|own| own.has_joining_packet);
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn => PROOF,
-            _ if self.repeats_joining_packet(sighting) => score.max(0) + 2 * MATCH,
-            0 if sighting.is_new() && sighting.was_behind && !joins => score.saturating_sub(1).max(LEAST),
+            MATCH if carries_on && self.has_just_shown(sighting) => score.max(0) + 2 * MATCH,
+            _ if outlives_join || self.repeats_joining_packet(sighting) => score.max(0) + 2 * MATCH,
+            0 if sighting.is_new() && sighting.was_behind && !joins && !sees_all => {
+                score.saturating_sub(1).max(LEAST)
+            }
             _ => score.saturating_add(match_score).max(LEAST),
         });
+        let is_joining_packet = self.joining_packet == Some(sighting.fingerprint);
+        let overlaps = !self.in_series()
+            && (segment.len > 0 && !sighting.is_new())
+            && (is_joining_packet
+                || (match_score == MATCH && (carries_on || overlap.is_some_and(|own| is_own(&own)))));
+        if overlaps {
+            let own = overlap.insert(overlap.filter(is_own).unwrap_or(Overlap::at(sighting.at)));
+            own.has_joining_packet |= is_joining_packet;
+        }
+        if let Some(overlap) = overlap.take_if(|_| self.in_series()) {
+            sender.stream.edit_counters(|counters| overlap.take_back(counters));
+            self.copies = self.copies.wrapping_add(overlap.packets.into());
+            self.copied_bytes = self.copied_bytes.wrapping_add(overlap.bytes);
+            self.list
+                .iter_mut()
+                .for_each(|own| own.pending_copies = own.pending_copies.saturating_sub(overlap.packets));
+        }
         if joins && (sighting.is_newest() || segment.marks.any(Marks::SACK)) {
             self.joining_packet = Some(sighting.fingerprint);
         }
@@ -100,8 +136,8 @@ impl Vantages {
             }
         }
         let acks = if self.series_score.is_proof() { AckEvidence::default() } else { acks };
-        if self.extras.is_some() || acks != AckEvidence::default() {
-            self.edit_extras(|extras| extras.acks = acks);
+        if self.extras.is_some() || acks != AckEvidence::default() || overlaps {
+            self.edit_extras(|extras| (extras.acks, extras.overlap) = (acks, overlap));
         }
         if self.in_series() && before <= 0 {
             // In parallel the vantages kept neither holes nor counts, so they start from the direction's. A
@@ -121,6 +157,18 @@ impl Vantages {
                 }
             }
         }
+        overlaps
+    }
+
+    /// Whether a data segment is the latest at another vantage. With bare headers, it must follow too soon for a retransmission.
+    fn has_just_shown(&self, sighting: &PlacedSighting) -> bool {
+        let segment = sighting.segment;
+        let is_same = |other: &Vantage| {
+            other.fingerprint == sighting.fingerprint
+                && (!same_tap::lacks_id_and_timestamp(segment)
+                    || segment.short_time() - other.latest_us <= LONG_HOLD_US)
+        };
+        segment.len > 0 && self.active().any(is_same)
     }
 
     /// Whether a vantage has reached the packet with which another one joined ahead of it.
@@ -155,12 +203,18 @@ impl Vantages {
             let lacks_syn = own.missed > 0 || own.stream.start == segment.end();
             let follows =
                 in_order_on_vantage || repeats_fingerprint || (segment.flags.any(Flags::SYN) && lacks_syn);
+            // Slow start begins at the acknowledgement, and gets ahead of it by no more than has been acknowledged since.
+            let is_in_slow_start = sighting.awaited.is_some_and(|ack| {
+                let acked = if joins { 0 } else { ack.offset_from(own.stream.start).max(0) };
+                segment.seq().offset_from(ack) <= acked.saturating_mul(2)
+            });
             // A timeout can move a sender to another route, where it goes over its unacknowledged bytes again
             // while the old route stays silent.
             let has_moved = segment.len > 0
                 && sender.has(SeenFlags::ANY_SYN)
                 && !self.in_series()
-                && sighting.is_unacknowledged
+                && is_in_slow_start
+                && self.extras.as_ref().is_none_or(|extras| extras.overlap.is_none())
                 && match joins {
                     true => sighting.ends_timeout,
                     false => {

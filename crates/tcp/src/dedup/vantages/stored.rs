@@ -19,6 +19,8 @@ impl Stored for Extras {
         self.parallel_rtt.put(out);
         self.left_out.put(out);
         (self.join, self.lost_syns).put(out);
+        self.former_ttls.put(out);
+        self.overlap.put(out);
     }
 
     fn get(input: &mut Reader) -> Option<Extras> {
@@ -26,7 +28,8 @@ impl Stored for Extras {
         let links = if input.version == 1 { vec![LinkLoss::get_v1(input)?] } else { Stored::get(input)? };
         let (acks, parallel_rtt) = input.since(2)?;
         let (left_out, (join, lost_syns)) = input.since(3)?;
-        Some(Extras { links, left_out, join, lost_syns, acks, parallel_rtt })
+        let (former_ttls, overlap) = input.since(4)?;
+        Some(Extras { links, left_out, join, lost_syns, acks, parallel_rtt, former_ttls, overlap })
     }
 }
 
@@ -80,10 +83,11 @@ impl Vantage {
     fn groups(&self, sender: &HalfConnection, rare: &mut Vec<u8>) -> [Group; 2] {
         let LossLanes([counts, refilled, repeated, rare_counts]) =
             unseen(sender, self.stream.loss_lanes(rare));
-        let [start, next, ack, since, latest] = [
+        let [start, next, ack, ts_val, since, latest] = [
             self.stream.start.offset_from(sender.stream.start),
             self.stream.next.offset_from(sender.stream.next),
             self.ack.offset_from(sender.ack),
+            self.ts_val.offset_from(sender.ts_val),
             self.since_us.offset_from(sender.last_us),
             self.latest_us.offset_from(self.since_us),
         ]
@@ -98,14 +102,27 @@ impl Vantage {
             (u32::from(self.missed) << 2 | timing_flags, self.fingerprint.bits() ^ sender.fingerprint.bits());
         [
             [counts, rare_counts, refilled, repeated, since, after_us, missed, self.pending_copies],
-            [self.tap.into(), self.ttl.into(), start, latest, next, ack, fingerprint, states],
+            [
+                u32::from(self.tap) << 8 | u32::from(self.ttl),
+                start,
+                ts_val,
+                latest,
+                next,
+                ack,
+                fingerprint,
+                states,
+            ],
         ]
     }
 
     fn unflatten(sender: &HalfConnection, input: &mut FlatReader) -> Option<Vantage> {
         let [counts, rare_counts, refilled, repeated, since, after_us, missed, pending_copies] =
             input.group();
-        let [tap, ttl, start, latest, next, ack, fingerprint, states] = input.group();
+        let [first @ .., latest, next, ack, fingerprint, states] = input.group();
+        let [tap, ttl, start, ts_val] = match (input.rare.version, first) {
+            (..=3, [tap, ttl, start]) => [tap, ttl, start, 0],
+            (_, [place, start, ts_val]) => [place >> 8, place & 0xff, start, ts_val],
+        };
         let ([states, lag, missed_repeats, _], fingerprint) =
             (states.to_le_bytes(), fingerprint ^ sender.fingerprint.bits());
         let (start, next) =
@@ -115,6 +132,7 @@ impl Vantage {
         Some(Vantage {
             stream: Stream::from_lanes(start, next, loss, input)?,
             ack: sender.ack.offset_by(unzigzag(ack)),
+            ts_val: sender.ts_val.offset_by(unzigzag(ts_val)),
             fingerprint: Fingerprint::from_lanes([fingerprint >> 16, fingerprint]),
             since_us,
             latest_us: since_us.offset_by(unzigzag(latest)),
@@ -148,6 +166,7 @@ fn get_old_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantag
     Some(Vantage {
         stream,
         ack: sender.ack.offset_by(ack),
+        ts_val: sender.ts_val,
         fingerprint,
         since_us: sender.last_us.offset_by(since_us),
         latest_us: sender.last_us.offset_by(since_us),

@@ -1,0 +1,267 @@
+//! Routes that change in mid-connection, and taps that show only some packets or show some again.
+
+use crosstap_packet::{Flags, Side, TapId};
+use crosstap_record::{Direction, PartialReason, Record};
+
+use crate::script::*;
+use crate::transfer::*;
+
+const D: TapId = 3;
+/// Of tap C's clock.
+const OFFSETS_MS: [f64; 5] = [0.0, -3.0, 30.0, -120.0, 120.0];
+
+/// The taps that the client's and the server's packets pass: one tap, one for each, and two in series.
+const LAYOUTS: [[&[TapId]; 2]; 3] = [[&[A], &[A]], [&[A], &[C]], SERIES];
+const SERIES: [&[TapId]; 2] = [&[A, C], &[C, A]];
+
+fn route<'a>(layout: [&'a [TapId]; 2], packet: &Packet) -> &'a [TapId] {
+    layout[usize::from(!packet.is_clients())]
+}
+
+/// Each upload with these losses, at each offset.
+fn cases(lost: &[u32]) -> impl Iterator<Item = (Upload, f64)> {
+    Upload::all(lost).into_iter().flat_map(|upload| OFFSETS_MS.map(|ms| (upload.clone(), ms)))
+}
+
+/// The record of an upload whose packets the taps show as `show` says.
+#[track_caller]
+fn seen(upload: &Upload, offset_ms: f64, show: impl FnMut(&Packet) -> Vec<Sighting>) -> Record {
+    record(&shifted(&Vec::from_iter(upload.packets().iter().flat_map(show)), C, offset_ms))
+}
+
+fn with_hops(sighting: Sighting, more: i8) -> Sighting {
+    sighting.with(|segment| segment.ttl = segment.ttl.wrapping_add_signed(-more))
+}
+
+fn volume(direction: &Direction) -> (u64, u64, Option<u32>) {
+    (direction.packets, direction.bytes, direction.retransmissions)
+}
+
+/// Before, between and after the taps.
+fn losses(direction: &Direction) -> [Option<u32>; 3] {
+    [direction.lost_before_tap, direction.lost_between_taps, direction.lost_after_tap]
+}
+
+fn counts(record: Record) -> impl PartialEq + std::fmt::Debug {
+    (record.c2s, record.s2c, record.partial_reasons)
+}
+
+#[test]
+fn what_a_failed_link_lost_is_on_that_link_though_the_detour_has_more_hops() {
+    for ((upload, offset_ms), more) in
+        cases(&[26, 27, 28, 29]).flat_map(|case| [1, 3, -1].map(|more| (case.clone(), more)))
+    {
+        let record = seen(&upload, offset_ms, |packet| {
+            let mut sightings = packet.along(route(SERIES, packet), 1);
+            let is_detoured = packet.sighting.ms() > upload.sent_ms(29);
+            sightings
+                .iter_mut()
+                .skip(1)
+                .for_each(|own| *own = with_hops(*own, if is_detoured { 2 + more } else { 2 }));
+            sightings
+        });
+        let found = (volume(&record.c2s), losses(&record.c2s), record.c2s.lost_between);
+        let expected = (upload.volume(), [Some(0), Some(4), Some(0)], Some((A, C)));
+        assert_eq!(found, expected, "{upload:?} {offset_ms} {more}");
+    }
+}
+
+#[test]
+fn another_ttl_before_the_taps_changes_no_count() {
+    // It changes for good in mid-burst, with a retransmission or with a duplicate ACK, or with each packet.
+    let changes: [fn(f64) -> bool; 4] = [
+        |ms| ms > 126.1,
+        |ms| ms > 166.05,
+        |ms| ms > 135.9,
+        |ms| ms > 100.0 && ((ms * 5.0).round() as u32).is_multiple_of(2),
+    ];
+    let both_sides: [&[TapId]; 2] = [&[A, A, C], &[C, A, A]];
+    for (upload, offset_ms) in cases(&[26, 27, 50]) {
+        for (layout, reach) in LAYOUTS
+            .into_iter()
+            .flat_map(|layout| [0, 1, 2].map(|reach| (layout, reach)))
+            .chain([(both_sides, 3)])
+        {
+            let plain = seen(&upload, offset_ms, |packet| packet.along(route(layout, packet), reach));
+            // A repeat with a lower TTL is told from a copy by the ACK that asked for it, on a close enough clock.
+            let is_decided =
+                |&(at, _): &(usize, _)| at == 0 || (layout != both_sides && offset_ms.abs() < 5.0);
+            for (at, is_changed) in changes.iter().enumerate().filter(is_decided) {
+                let changed = seen(&upload, offset_ms, |packet| {
+                    let more = if is_changed(packet.sighting.ms()) { 4 } else { 0 };
+                    packet
+                        .along(route(layout, packet), reach)
+                        .into_iter()
+                        .map(|own| with_hops(own, more))
+                        .collect()
+                });
+                assert_eq!(
+                    counts(changed),
+                    counts(plain.clone()),
+                    "{upload:?} {offset_ms} {layout:?} {reach} {at}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn packets_that_a_shorter_route_overtakes_count_as_if_their_ttl_were_the_same() {
+    // The second delay is longer than the round trip, so their retransmissions overtake them too.
+    for ((upload, offset_ms), late_ms) in
+        cases(&[26, 27]).flat_map(|case| [5.0, 60.0].map(|ms| (case.clone(), ms)))
+    {
+        for layout in LAYOUTS {
+            let with_fewer_hops = |fewer: i8| {
+                seen(&upload, offset_ms, |packet| {
+                    let ms = packet.sighting.ms() - if packet.is_clients() { 0.0 } else { 10.0 };
+                    let (is_new_route, is_overtaken) = (
+                        ms > 125.7,
+                        (125.3..125.7).contains(&ms) || (124.9..125.3).contains(&ms) && !packet.is_clients(),
+                    );
+                    let sighting = with_hops(packet.sighting, if is_new_route { -fewer } else { 0 });
+                    let sighting = sighting.later(if is_overtaken { late_ms } else { 0.0 });
+                    Packet { sighting, is_lost: false }.along(route(layout, packet), 0)
+                })
+            };
+            assert_eq!(
+                counts(with_fewer_hops(3)),
+                counts(with_fewer_hops(0)),
+                "{upload:?} {offset_ms} {layout:?} {late_ms}"
+            );
+        }
+    }
+}
+
+#[test]
+fn each_reset_from_another_anycast_site_is_a_packet() {
+    for ((upload, offset_ms), layout) in
+        cases(&[]).flat_map(|case| LAYOUTS.map(|layout| (case.clone(), layout)))
+    {
+        let record = seen(&upload, offset_ms, |packet| {
+            let mut packet = *packet;
+            if packet.is_clients() && packet.sighting.ms() > upload.sent_ms(84) - 0.1 {
+                let (ms, seq) = (packet.sighting.ms(), packet.sighting.segment.seq - 12 * SEGMENT_BYTES);
+                packet.sighting = with_hops(client(ms, "R", seq, 0, 0), 5);
+            }
+            let is_sent =
+                packet.sighting.ms() < upload.sent_ms(84) || packet.sighting.segment.flags.any(Flags::RST);
+            if is_sent { packet.along(route(layout, &packet), 0) } else { Vec::new() }
+        });
+        assert_eq!(volume(&record.c2s), (98, 84_000, Some(0)), "{upload:?} {offset_ms} {layout:?}");
+    }
+}
+
+#[test]
+fn what_a_proxy_with_its_own_ttl_resends_was_lost_after_the_taps() {
+    for ((upload, offset_ms), sets_all) in
+        cases(&[26, 27, 50]).flat_map(|case| [true, false].map(|all| (case.clone(), all)))
+    {
+        let mut next = 0;
+        let record = seen(&upload, offset_ms, |packet| {
+            let segment = packet.sighting.segment;
+            let is_resent = segment.len > 0 && segment.seq < next;
+            next = next.max(if segment.len > 0 { segment.seq } else { 0 });
+            let mut sightings = packet.along(route(SERIES, packet), 2);
+            sightings[1] = with_hops(sightings[1], if sets_all || is_resent { -4 } else { 0 });
+            sightings.split_off(is_resent.into())
+        });
+        let expected = (upload.volume(), [Some(0), Some(0), Some(3)]);
+        assert_eq!((volume(&record.c2s), losses(&record.c2s)), expected, "{upload:?} {offset_ms} {sets_all}");
+    }
+}
+
+#[test]
+fn a_route_may_move_to_two_taps_in_series_whose_clocks_differ() {
+    for ((upload, offset_ms), rtt_ms) in
+        cases(&[2, 74]).flat_map(|case| [130.0, 190.0].map(|ms| (case.clone(), ms)))
+    {
+        let upload = Upload { rtt_ms, ..upload };
+        for (reach, is_doubled) in [(0, false), (2, false), (2, true)] {
+            let record = seen(&upload, offset_ms, |packet| {
+                let has_moved = packet.is_clients() && packet.sighting.ms() > upload.sent_ms(27);
+                let mut sightings = packet.along(if has_moved { &[D, C] } else { &[A] }, reach);
+                let copy =
+                    sightings.first().filter(|own| is_doubled && own.tap == D).map(|own| own.later(0.01));
+                sightings.extend(copy);
+                sightings
+            });
+            let lost = if reach == 0 { [2, 0, 0] } else { [0, 0, 2] };
+            let found = (record.c2s.retransmissions, losses(&record.c2s));
+            assert_eq!(found, (Some(2), lost.map(Some)), "{upload:?} {offset_ms} {reach} {is_doubled}");
+        }
+    }
+}
+
+#[test]
+fn a_sampled_mirror_beside_a_full_one_invents_no_loss_and_is_on_no_link() {
+    for (upload, offset_ms) in cases(&[26, 27, 50]) {
+        for (sampled, one_in) in [A, C].into_iter().flat_map(|tap| [3, 10].map(|one_in| (tap, one_in))) {
+            let mut shown = 0u32;
+            let record = seen(&upload, offset_ms, |packet| {
+                let mut sightings = packet.along(route(SERIES, packet), 2);
+                shown += u32::from(packet.is_clients());
+                sightings.retain(|own| {
+                    own.tap != sampled || (packet.is_clients() && shown.is_multiple_of(one_in))
+                });
+                sightings
+            });
+            let case = format!("{upload:?} {offset_ms} {sampled} {one_in}");
+            assert_eq!(
+                (record.c2s.retransmissions, losses(&record.c2s)),
+                (Some(3), [Some(0), None, Some(3)]),
+                "{case}"
+            );
+            assert!(record.c2s.packets.abs_diff(upload.volume().0) <= 3, "{case}: {}", record.c2s.packets);
+        }
+    }
+}
+
+#[test]
+fn segments_that_a_cell_forwards_are_copies_at_either_tap_in_series_or_both() {
+    // With neither an IP ID nor a timestamp, they look like retransmissions.
+    for (upload, offset_ms) in cases(&[2]).filter(|(upload, _)| upload.has_ids || upload.has_timestamps) {
+        let series = [&[A][..], &[C], &[A, C]].map(|taps| (SERIES, taps));
+        for (layout, taps) in series.into_iter().chain([(LAYOUTS[0], &[A][..]), (LAYOUTS[1], &[A])]) {
+            let record = seen(&upload, offset_ms, |packet| {
+                let sightings = packet.along(route(layout, packet), 2);
+                let is_held = packet.is_clients()
+                    && (upload.sent_ms(66)..upload.sent_ms(72) - 1.0).contains(&packet.sighting.ms());
+                let held = sightings.iter().filter(|own| is_held && taps.contains(&own.tap));
+                held.flat_map(|own| [own.later(39.5), own.later(39.55)])
+                    .chain(sightings.iter().copied())
+                    .collect()
+            });
+            let between = (layout == SERIES).then_some(0);
+            let expected = (upload.volume(), [Some(0), between, Some(1)]);
+            assert_eq!(
+                (volume(&record.c2s), losses(&record.c2s)),
+                expected,
+                "{upload:?} {offset_ms} {layout:?} {taps:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn behind_two_sprayed_layers_the_packets_are_right_or_the_record_is_marked() {
+    for ((upload, offset_ms), hops) in cases(&[]).flat_map(|case| [0, 1].map(|hops| (case.clone(), hops))) {
+        let mut hash = 1u32;
+        let record = seen(&upload, offset_ms, |packet| {
+            hash = hash.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+            let mut taps = [[A, B][hash as usize >> 31], [C, D][hash as usize >> 30 & 1]];
+            taps.rotate_left(usize::from(packet.sighting.segment.sender == Side::High));
+            let mut sightings = packet.along(&taps, 2);
+            sightings[1] = with_hops(sightings[1], hops - 1);
+            sightings
+        });
+        let is_right = record.c2s.packets.abs_diff(98) + record.s2c.packets.abs_diff(97) <= 2;
+        let is_marked = record.partial_reasons.contains(PartialReason::Ambiguous);
+        assert!(
+            is_right || is_marked,
+            "{upload:?} {offset_ms} {hops}: {} {}",
+            record.c2s.packets,
+            record.s2c.packets
+        );
+    }
+}
