@@ -3,7 +3,7 @@
 import { chart } from "./chart.js";
 import { bytes, card, compact, exact, html, millis, percent, share, table, tile } from "./dom.js";
 import { heatmap, pairLink } from "./heatmap.js";
-import { changed, linkTo, problems, report, state } from "./query.js";
+import { changed, linkTo, notes, problems, report, state } from "./query.js";
 
 const ROWS_LISTED = 5;
 // The loss report keeps the retries of failed handshakes apart.
@@ -33,7 +33,8 @@ export async function overview(asked) {
   const only = onlyTap(tap);
   const absent = new Set(gaps.map((gap) => gap.tap));
   // An empty list speaks only for the taps that were there, and for the traffic that was used.
-  const isWhole = !problems.size && !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
+  const lacksFiles = problems.size || [...notes].some((note) => /^(Some traffic|The summaries) of/.test(note));
+  const isWhole = !lacksFiles && !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
   const empty = isWhole ? "None seen." : "Unknown for what is missing or left out. None seen in the rest.";
   if (!paths) return [...only, card(isWhole ? "No traffic" : "Traffic", "", empty)];
 
@@ -60,7 +61,7 @@ function tiles(paths, loss, rtt, handshakes) {
   const also = (count, text) => (count ? `; ${compact(count)} ${text}` : "");
   const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = paths;
   const asymmetricNote = least === most ? `of ${compact(paths.symmetric + paths.asymmetric + paths.one_way)} answered`
-    : `between ${percent(least ?? 0)} and ${percent(most)}, given what is missing`;
+    : `between ${percent(least ?? 0)} and ${percent(most)}, given what no tap saw`;
   const leftOut = loss.left_out_packets == null ? share(paths.partial, paths.partial + paths.connections)
     : share(loss.left_out_packets, loss.left_out_packets + loss.packets);
   const leftOutNote = loss.left_out_packets == null ? "of connections" : `of packets, and ${compact(paths.partial)} connections`;

@@ -129,7 +129,7 @@ impl Exporter {
             chunk.row_groups.extend(finished.map(|row_group| (day, row_group)));
         }
         chunk.summaries = std::mem::take(summariser).finish(labels);
-        chunk.gaps = std::mem::take(gaps).encode(labels);
+        chunk.gaps = gaps.cut(labels);
         std::mem::take(chunk)
     }
 }

@@ -15,6 +15,8 @@ const USUAL_SPAN_MINUTES: u64 = 2;
 pub const SUMMARIES: &str = "summaries";
 /// Follows a commit's name in its summary of a minute in which none of its records ended.
 pub const WITHOUT_RECORDS: &str = ".open";
+/// An empty file among a minute's summaries. It says that an operator gave up some of that minute's traffic.
+const ABANDONED: &str = "abandoned.lost";
 /// Each node leaves a mark here as it starts, so a new cluster's sink holds only this.
 pub const NODES: &str = "nodes";
 /// A file that is there while `analyze` writes to the sink, and stays if the run is cut short.
@@ -46,6 +48,17 @@ fn start_of(minute: u64) -> DateTime<Utc> {
 /// `ROOT/2027-01-05/09/41`
 pub fn minute_folder(root: &str, minute: u64) -> String {
     format!("{root}/{}", start_of(minute).format("%Y-%m-%d/%H/%M"))
+}
+
+/// Where the mark lies that says that some of a minute's traffic was given up.
+pub fn abandoned_path(minute: u64) -> String {
+    format!("{}/{ABANDONED}", minute_folder(SUMMARIES, minute))
+}
+
+/// `None` unless the path is a summary's.
+pub fn summary_minute(path: &str) -> Option<u64> {
+    let (folder, _) = path.strip_prefix(SUMMARIES)?.strip_prefix('/')?.rsplit_once('/')?;
+    folder_minutes(folder).map(|minutes| minutes.start)
 }
 
 /// `2027-01-05 09:41`, or `2027-01-05 09:41 to 2027-01-05 09:43` with both ends included.

@@ -19,6 +19,7 @@ use crate::handle::Handle;
 use crate::replica::Replica;
 use crate::settings;
 
+const MARK_WAIT: Duration = Duration::from_secs(3);
 const RELEASE_WAIT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
 
 pub async fn serve(
@@ -91,6 +92,11 @@ async fn make_change(
         && let Err(error) = consensus.propose(StoredCommand::from(Command::Admin(dated))).await
     {
         return AdminReply::Unavailable(error.to_string());
+    }
+    // A report that follows the answer should have the marks. While the sink is away, they come later.
+    if let (Admin::Abandon { .. }, mut state) = (&command.change, consensus.state()) {
+        _ = timeout(MARK_WAIT, state.wait_for(|replica| replica.0.current().abandoned_minutes.is_empty()))
+            .await;
     }
     // The operator may switch the node off as soon as this is answered.
     if let (Admin::RetireNode(name), Some(AdminOutcome::Done)) = (&command.change, outcome()) {

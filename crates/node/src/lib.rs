@@ -181,7 +181,7 @@ async fn join_and_serve(
     let current = move || state.borrow().0.current();
     let foreign = tokio::spawn(sink.clone().watch(current, Peers::new(tls.clone()), sink::RENEWAL_INTERVAL));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
-    let upkeep = keep_up(sink.clone(), services.node.clone());
+    let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone());
     let driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,
@@ -213,9 +213,9 @@ async fn join_and_serve(
 }
 
 /// Starts the upkeep anew after each hang of the sink, which may keep its one thread for good.
-async fn keep_up(sink: NodeSink, node: Handle) -> std::io::Result<Infallible> {
+async fn keep_up(sink: NodeSink, node: Handle, consensus: Consensus<Replica>) -> std::io::Result<Infallible> {
     loop {
-        let _upkeep = upkeep::spawn(sink.clone(), node.clone())?;
+        let _upkeep = upkeep::spawn(sink.clone(), node.clone(), consensus.clone())?;
         sink.end_of_hang().await;
     }
 }

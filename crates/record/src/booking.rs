@@ -63,6 +63,8 @@ pub struct Opening {
     pub path: Path,
     pub handshake_rtt_us: Option<u32>,
     pub rtt_min_us: Option<u32>,
+    /// It is `one_way` so far, and the taps may yet see its other side, which may only have been silent.
+    pub may_be_two_way: bool,
 }
 
 impl Opening {
@@ -70,12 +72,15 @@ impl Opening {
     #[inline]
     pub fn of(record: &Record) -> Option<Opening> {
         let Record { handshake, path, handshake_rtt_us, rtt_min_us, .. } = *record;
-        record.resumed_from_us.is_none().then_some(Opening { handshake, path, handshake_rtt_us, rtt_min_us })
+        let opening = Opening { handshake, path, handshake_rtt_us, rtt_min_us, may_be_two_way: false };
+        record.resumed_from_us.is_none().then_some(opening)
     }
 
+    /// For a count that may be replaced.
     #[inline]
     pub fn untimed(handshake: Handshake, path: Path) -> Opening {
-        Opening { handshake, path, handshake_rtt_us: None, rtt_min_us: None }
+        let may_be_two_way = (handshake, path) == (Handshake::Midstream, Path::OneWay);
+        Opening { handshake, path, handshake_rtt_us: None, rtt_min_us: None, may_be_two_way }
     }
 }
 

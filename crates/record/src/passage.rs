@@ -36,6 +36,8 @@ pub struct Passage {
     pub is_guessed: bool,
     /// The packets that entered the link.
     pub packets: u64,
+    /// Those of them with data or a FIN. Only their loss shows, since only they are sent again.
+    pub segments: u64,
     /// Negative if an earlier count is revised.
     pub lost: i32,
     /// 1 with the direction's first loss here, and -1 if all of it is revised away.

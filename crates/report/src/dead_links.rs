@@ -51,6 +51,14 @@ impl DeadLink {
         }
     }
 
+    pub fn doubtful_note(&self) -> String {
+        format!(
+            "Link {} may have died by {}. The summaries that would tell are missing, damaged or too far before the range.",
+            self.name(),
+            Value::Time(self.since_us as i64).for_table()
+        )
+    }
+
     pub fn overlaps(&self, from_us: u64, to_us: u64) -> bool {
         self.since_us < to_us && self.until_us.is_none_or(|until_us| until_us > from_us)
     }
@@ -76,18 +84,24 @@ impl DeadLinkFinder {
         }
     }
 
-    /// What crossed a link in these minutes may be in a missing file, so no link is found to have died in them.
+    /// What crossed a link in these minutes may be in a missing file, so no link is sure to have died in them.
     pub fn doubt(&mut self, minutes: impl IntoIterator<Item = Range<u64>>) {
         self.doubtful.extend(minutes);
     }
 
-    /// Whether any link died before the minute.
-    pub fn has_spell_before(&self, minute: u64) -> bool {
-        self.links.values().flat_map(|watch| &watch.spells).any(|spell| spell.evidence.start < minute)
+    pub fn has_links(&self) -> bool {
+        !self.links.is_empty()
+    }
+
+    /// The first of these minutes that lacks a file.
+    pub fn first_doubtful(&self, minutes: &Range<u64>) -> Option<u64> {
+        let overlapping =
+            self.doubtful.iter().filter(|own| own.start.max(minutes.start) < own.end.min(minutes.end));
+        overlapping.map(|own| own.start.max(minutes.start)).min()
     }
 
     pub fn add(&mut self, minute: u64, summary: &Summary) {
-        self.doubt((!summary.problems.is_empty()).then_some(minute..minute + 1));
+        self.doubt((summary.is_abandoned || !summary.problems.is_empty()).then_some(minute..minute + 1));
         let name = |id| summary.names.get(id).unwrap_or_default().to_owned();
         self.sites.extend(summary.sites.iter().map(|(&tap, &site)| (name(tap), name(site))));
         let has_fates = |link: &LinkStats| {
@@ -103,28 +117,31 @@ impl DeadLinkFinder {
         }
     }
 
-    /// Those that a question is about, in the order in which they died.
-    pub fn finish(self, query: &Query) -> Vec<DeadLink> {
-        let is_sure = |Spell { evidence, .. }: &Spell| {
-            self.doubtful.iter().all(|minutes| minutes.end <= evidence.start || evidence.end <= minutes.start)
-        };
-        let dead =
-            |((up, down), watch): ((String, String), Watch)| {
-                watch.spells.into_iter().filter(is_sure).map(move |Spell { since_us, until_us, .. }| {
-                    DeadLink { since_us, until_us, up: up.clone(), down: down.clone() }
-                })
-            };
-        let mut found: Vec<_> = self.links.into_iter().flat_map(dead).collect();
+    /// Those that a question is about, in the order in which they died: first the sure ones, and then those for which
+    /// summaries are lacking.
+    pub fn finish(&self, query: &Query) -> [Vec<DeadLink>; 2] {
         let passes =
             |filter: &Option<String>, name: Option<&String>| filter.is_none() || filter.as_ref() == name;
         let is_wanted =
             |tap: &String| passes(&query.tap, Some(tap)) && passes(&query.site, self.sites.get(tap));
-        found.retain(|link| {
-            link.overlaps(query.time.minutes().start * MINUTE_US, u64::MAX)
-                && (is_wanted(&link.up) || is_wanted(&link.down))
-                && passes(&query.link, Some(&link.name()))
-        });
-        found.sort();
+        let is_whole = |spell: &Spell| self.first_doubtful(&spell.evidence).is_none();
+        let mut found = [Vec::new(), Vec::new()];
+        for ((up, down), watch) in
+            self.links.iter().filter(|((up, down), _)| is_wanted(up) || is_wanted(down))
+        {
+            // Connections that are stopped have begun to be. If no summary says when, the one that did is not there.
+            let stall = watch.stall().filter(|stall| !(watch.has_stops && is_whole(stall)));
+            let spells = watch.spells.iter().map(|spell| (spell, is_whole(spell)));
+            for (&Spell { since_us, until_us, .. }, is_sure) in spells.chain(stall.iter().zip([false])) {
+                let link = DeadLink { since_us, until_us, up: up.clone(), down: down.clone() };
+                if link.overlaps(query.time.minutes().start * MINUTE_US, u64::MAX)
+                    && passes(&query.link, Some(&link.name()))
+                {
+                    found[usize::from(!is_sure)].push(link);
+                }
+            }
+        }
+        found.iter_mut().for_each(|links| links.sort());
         found
     }
 }
@@ -134,6 +151,8 @@ struct Watch {
     spells: Vec<Spell>,
     /// The latest stops, with the seconds in which they began.
     recent: VecDeque<(u64, Stops)>,
+    /// Whether any has been seen.
+    has_stops: bool,
     silence: Silence,
 }
 
@@ -156,9 +175,20 @@ struct Silence {
     stopped_directions: u64,
     /// Up to the last booking period that is over.
     bypassed_directions: u64,
+    /// The first second in which packets were stopped while no receivers were known to have stopped together, and the
+    /// number of such seconds.
+    stalled: Option<(u64, u32)>,
 }
 
 impl Watch {
+    /// The present silence, if it would be a spell but for its stops.
+    fn stall(&self) -> Option<Spell> {
+        let Silence { start_us, stopped_since_us, stalled, .. } = self.silence;
+        let (since_us, _) =
+            stalled.filter(|&(_, seconds)| seconds >= DEAD_SECONDS && stopped_since_us.is_none())?;
+        Some(Spell { since_us, until_us: None, evidence: start_us / MINUTE_US..since_us / MINUTE_US + 1 })
+    }
+
     fn add_second(&mut self, now_us: u64, link: &LinkStats, is_settled: bool) {
         let second = now_us % MINUTE_US / SECOND;
         let has_crossed = link.crossed_seconds >> second & 1 == 1;
@@ -174,6 +204,7 @@ impl Watch {
         if let Some(stops) = link.stops.get(&(second as u8)) {
             silence.stopped_directions += u64::from(stops.directions);
             self.recent.push_back((now_us, stops.clone()));
+            self.has_stops = true;
         }
         let mut together = Stops::default();
         self.recent.iter().for_each(|(_, stops)| together.merge(stops));
@@ -187,12 +218,13 @@ impl Watch {
             silence.bypassed_directions = bypassed;
         }
         if bypassed > 0 && bypassed * STOPPED_PER_BYPASSED >= silence.stopped_directions {
+            silence.stalled = None;
             self.end_spell(now_us);
-        } else if let Some(since_us) = silence.stopped_since_us
-            && link.stopped_seconds >> second & 1 == 1
-            && is_settled
-            && !has_crossed
-        {
+        } else if link.stopped_seconds >> second & 1 == 1 && is_settled && !has_crossed {
+            let Some(since_us) = silence.stopped_since_us else {
+                silence.stalled.get_or_insert((now_us, 0)).1 += 1;
+                return;
+            };
             silence.stopped_seconds += 1;
             if silence.stopped_seconds == DEAD_SECONDS {
                 let evidence = since_us / MINUTE_US..now_us / MINUTE_US + 1;

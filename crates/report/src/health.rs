@@ -1,4 +1,6 @@
 //! Turns samples of the feeds' running totals into what happened within a range of time.
+//!
+//! Since version 4 only the gaps are such a total, and refusals and drops are stored by minute.
 
 use std::collections::BTreeMap;
 
@@ -7,6 +9,7 @@ use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::{HealthSample, NO_NAME, Summary};
 use crosstap_timing::{MILLISECOND, SECOND};
 
+use crate::drops::DropSums;
 use crate::measures::{Cells, count};
 use crate::text::Value;
 
@@ -17,6 +20,7 @@ const GAP: usize = 0;
 #[derive(Default)]
 pub struct Feeds {
     taps: BTreeMap<String, Feed>,
+    drops: DropSums,
     /// The time of the earliest sample of any tap.
     first_us: Option<u64>,
     /// And of the latest within the range.
@@ -28,6 +32,8 @@ pub struct Feeds {
 #[derive(Clone, Copy, Default)]
 struct Feed {
     is_sampled: bool,
+    /// A sample in the range has its agent's running totals.
+    has_agents_totals: bool,
     max_lag_us: Option<u64>,
     /// Of gaps, refusals and drops.
     totals: [Total; 3],
@@ -45,8 +51,6 @@ struct Total {
     gained: Option<u64>,
     /// The latest was sampled so long before the range that a rise from it may lie outside.
     is_stale: bool,
-    /// When it last fell, and from what.
-    fall: Option<(u64, u64)>,
     /// How much of it belongs to the range is not known.
     is_unknown: bool,
     /// The agent's latest word was that it does not know.
@@ -59,16 +63,17 @@ impl Feeds {
         let mut feeds = Feeds::default();
         before.inspect(|(minute, before)| feeds.add(*minute, before));
         let is_stale = feeds.end_short_of(start_us);
-        (feeds.last_us, feeds.start_us) = (None, Some(start_us));
+        (feeds.last_us, feeds.start_us, feeds.drops) = (None, Some(start_us), DropSums::default());
         for feed in feeds.taps.values_mut() {
             let totals =
                 feed.totals.map(|Total { latest, .. }| Total { latest, is_stale, ..Total::default() });
-            *feed = Feed { totals, is_sampled: false, max_lag_us: None, ..*feed };
+            *feed = Feed { totals, is_sampled: false, has_agents_totals: false, max_lag_us: None, ..*feed };
         }
         feeds
     }
 
     pub fn add(&mut self, minute: u64, summary: &Summary) {
+        self.drops.add(summary);
         let start_us = self.start_us.take();
         let carried: Vec<_> = (self.taps.iter())
             .filter_map(|(name, feed)| {
@@ -149,15 +154,23 @@ impl Feeds {
         }
     }
 
-    /// The taps that have a sample in the range.
+    /// The taps that have a sample or drops in the range, some of them twice.
     pub fn sampled(&self) -> impl Iterator<Item = &str> {
-        self.taps.iter().filter(|(_, feed)| feed.is_sampled).map(|(name, _)| name.as_str())
+        let sampled = self.taps.iter().filter(|(_, feed)| feed.is_sampled);
+        sampled.map(|(name, _)| name.as_str()).chain(self.drops.taps())
     }
 
     pub fn cells(&self, tap: &str) -> Cells {
         let feed = self.taps.get(tap).copied().unwrap_or_default();
         let [gap_us, refused, dropped] =
             feed.totals.map(|total| total.gained.filter(|_| !(total.is_unknown || total.is_untold)));
+        let [refused, dropped] = match (self.drops.of(tap), feed.has_agents_totals) {
+            (Some(stored), true) => {
+                [0, 1].map(|at| Some(stored[at]?.saturating_add([refused, dropped][at]?)))
+            }
+            (Some(stored), false) => stored,
+            (None, _) => [refused, dropped],
+        };
         let show =
             |value: Option<u64>, unit: u64| value.map_or(Value::Null, |value| count(value.div_ceil(unit)));
         vec![
@@ -191,7 +204,8 @@ impl Feed {
 
     fn add(&mut self, sample: &HealthSample) {
         self.is_sampled = true;
-        // One that follows an agent's restart is written as several, microseconds apart.
+        self.has_agents_totals |= sample.refused.or(sample.dropped).is_some();
+        // In version 3, one that follows an agent's restart is written as several, microseconds apart.
         if !sample.is_opening() && sample.time_us > self.taken_us + MILLISECOND {
             let rise_us = sample.gap_us.saturating_sub(self.totals[GAP].latest.unwrap_or(0));
             self.is_away = rise_us + SECOND > sample.time_us - self.taken_us;
@@ -218,13 +232,14 @@ impl Total {
 
     fn add(&mut self, now: u64, sample: &HealthSample) {
         let (previous, was_stale) = (self.latest.replace(now), std::mem::take(&mut self.is_stale));
-        // A total that fell has started again from zero. But if it soon falls again or is back where it was, the
-        // samples are of two runs that had the same time, before and after `reset-time`.
-        let fell_from = previous.filter(|&previous| now < previous);
-        let recent_fall = self.fall.filter(|&(at_us, _)| sample.time_us < at_us + MINUTE_US);
-        self.is_unknown |= recent_fall.is_some_and(|(_, from)| from == now || fell_from.is_some());
-        self.fall = fell_from.map(|from| (sample.time_us, from)).or(recent_fall);
-        let step = previous.map_or(0, |previous| now.checked_sub(previous).unwrap_or(now));
+        // An opening that comes first says what the range began with, and one of zero where a cluster began.
+        if sample.is_opening() && (now == 0 || self.gained.is_none()) {
+            return;
+        }
+        // A total falls if its agent was replaced, or if the samples are of two runs that had the same time, before and
+        // after `reset-time`. Nothing tells which.
+        self.is_unknown |= previous > Some(now);
+        let step = previous.map_or(0, |previous| now.saturating_sub(previous));
         if step > 0 || !sample.is_opening() {
             self.is_unknown |= (previous.is_none() && now > 0) || (was_stale && step > 0);
             self.gained = Some(self.gained.unwrap_or(0).saturating_add(step));

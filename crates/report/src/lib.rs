@@ -3,6 +3,7 @@
 mod clocks;
 mod community_id;
 mod dead_links;
+mod drops;
 mod health;
 mod joined;
 mod links;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crosstap_export::summary::{Key, LinkStats, NO_NAME, Scope};
+use crosstap_export::summary::{Count, Key, LinkStats, NO_NAME, Scope};
 
 use crate::dead_links::DeadLink;
 use crate::measures::{Cells, count, is_much, percent};
@@ -29,21 +29,25 @@ impl<'a> View<'a> {
         })
     }
 
-    /// The packets that entered a link. Where nothing else says which way a direction went, it is booked in the
-    /// order of the taps' clocks. A negative delay shows that those have the order wrong.
-    fn link_packets(self, (up, down): Key, link: &LinkStats) -> Option<u64> {
-        let Some(opposite) = self.summary.tables.links.get((down, up)) else {
-            return Some(link.packets.get());
-        };
-        // The packets of `to` that are booked on `from`. They cannot be told from any that `from` has of its own.
-        let misplaced = |from: &LinkStats, to: &LinkStats| {
-            let guessed = if to.delay_us.sum.0 < 0 { from.guessed_packets.get() } else { 0 };
-            match guessed == from.packets.get() {
+    fn link_packets(self, key: Key, link: &LinkStats) -> Option<u64> {
+        self.entered(key, link, |link| [link.packets, link.guessed_packets])
+    }
+
+    /// How many entered a link, where `counts` gives a row's number of them, and how many of those are guessed. Where
+    /// nothing else says which way a direction went, it is booked in the order of the taps' clocks. A negative delay shows
+    /// that those have the order wrong.
+    fn entered(self, (up, down): Key, link: &LinkStats, counts: fn(&LinkStats) -> [Count; 2]) -> Option<u64> {
+        let all = |link| counts(link)[0].get();
+        let Some(opposite) = self.summary.tables.links.get((down, up)) else { return Some(all(link)) };
+        // Those of `to` that are booked on `from`. They cannot be told from any that `from` has of its own.
+        let misplaced = |from, to: &'_ LinkStats| {
+            let guessed = if to.delay_us.sum.0 < 0 { counts(from)[1].get() } else { 0 };
+            match guessed == all(from) {
                 true => Some(guessed),
-                false => (!is_much(guessed, from.packets.get().min(to.packets.get()))).then_some(0),
+                false => (!is_much(guessed, all(from).min(counts(to)[0].get()))).then_some(0),
             }
         };
-        Some(link.packets.get() + misplaced(opposite, link)? - misplaced(link, opposite)?)
+        Some(all(link) + misplaced(opposite, link)? - misplaced(link, opposite)?)
     }
 
     /// Those that lost segments, worst first.
@@ -80,7 +84,8 @@ impl<'a> View<'a> {
     pub fn link_row(self, ends: [Option<&str>; 2], row: Option<&(Key, LinkStats)>) -> Cells {
         let [up, down] = ends.map(|tap| tap.map_or(Value::Null, |tap| Value::Text(tap.to_owned())));
         let names = vec![("upstream_tap", up), ("downstream_tap", down)];
-        [names, self.link_measures(row), self.spell_cells(self.latest_spell(ends))].concat()
+        let spell = self.spell_cells(self.latest_spell(ends));
+        [names, self.link_measures(row), spell, self.missing.cells(), self.last_link_cells(row)].concat()
     }
 
     /// Without a link, as in a minute in which one of its taps was missing, nothing is known.
@@ -102,8 +107,12 @@ impl<'a> View<'a> {
                 ("rtt_max_us", known(|link| Some(link.rtt_extremes_us?.1.into()))),
             ];
         }
-        // Around a line or a route change, a loss and its packet can be booked apart.
-        let lost = link.zip(packets).map(|(link, packets)| link.lost.get().min(packets));
+        let segments = self.link_segments(row);
+        // Around a line or a route change, a loss and its segment can be booked apart.
+        let lost = link.zip(segments).map(|(link, segments)| link.lost.get().min(segments));
+        let is_doubted =
+            |&(key, _): &(Key, _)| self.doubted_links.iter().any(|dead| dead.name() == self.link_name(key));
+        let lost = lost.filter(|_| !row.is_some_and(is_doubted));
         let upstream =
             row.and_then(|((up, _), _)| self.summary.tables.aggregates(Scope::Tap).get((*up, NO_NAME)));
         let lost = lost.filter(|_| !upstream.is_some_and(|tap| tap.traffic.has_merged_frames()));
@@ -113,8 +122,20 @@ impl<'a> View<'a> {
             ("lost_between_taps", known(|link| Some(link.lost.0.max(0)))),
             ("directions", known(|link| Some(link.lossy_directions.0.max(0)))),
             packets_cell,
-            ("lost_pct", percent(lost, packets.unwrap_or(0))),
+            ("lost_pct", percent(lost, segments.unwrap_or(0))),
         ]
+    }
+
+    /// The packets whose loss would show. Before version 4, all packets stand in for them.
+    fn link_segments(self, row: Option<&(Key, LinkStats)>) -> Option<u64> {
+        let (key, link) = row.filter(|(_, link)| !link.has_version_1)?;
+        self.entered(*key, link, |link| [link.segments.all, link.segments.guessed])
+    }
+
+    /// The columns that end a link's row.
+    pub fn last_link_cells(self, row: Option<&(Key, LinkStats)>) -> Cells {
+        let segments = self.link_segments(row.filter(|(_, link)| !link.segments.has_acks));
+        Vec::from_iter((self.kind == Kind::Loss).then(|| ("segments", segments.map_or(Value::Null, count))))
     }
 
     /// What a row that is no link's says of dead links, if it is of one `tap` or of all. With `--link`, the
@@ -144,6 +165,7 @@ impl<'a> View<'a> {
         if let more @ 1.. = links.len() - notes.len() {
             notes.push(format!("Links were dead {more} more times: see `crosstap report loss --by link`."));
         }
+        notes.extend(self.doubted_links.iter().rev().take(DEAD_LINKS_NOTED).map(DeadLink::doubtful_note));
         notes
     }
 

@@ -14,6 +14,33 @@ const ASYMMETRIC_PER_OPEN: u64 = 4;
 /// more than one in this many connections or packets is left out.
 const MOST_LEFT_OUT: u64 = 10;
 
+/// The rates and means, which say nothing once an unknown share of the traffic is gone.
+const RATES: [&str; 10] = [
+    "asymmetric_pct",
+    "asymmetric_min_pct",
+    "asymmetric_max_pct",
+    "retransmitted_pct",
+    "lost_pct",
+    "established_pct",
+    "rtt_base_us",
+    "rtt_mean_us",
+    "handshake_rtt_us",
+    "delay_mean_us",
+];
+
+/// The connections that belong in a row, and that missing taps may have kept out of it. There can be any number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Hidden {
+    Nothing,
+    /// Those that one tap alone would have seen, so none is asymmetric.
+    AtOneTap,
+    Anything,
+}
+
+pub fn forget_rates(cells: &mut Cells) {
+    cells.iter_mut().filter(|(column, _)| RATES.contains(column)).for_each(|(_, value)| *value = Value::Null);
+}
+
 /// `has_retired` says whether a tap was retired in the aggregate's time.
 pub fn measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
     let mut cells = vec![("connections", count(aggregate.connections()))];
@@ -57,21 +84,17 @@ fn other_taps(aggregate: &Aggregate) -> u64 {
 }
 
 /// The columns that follow the first release's, so that those keep their places in CSV.
-pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
-    let Undetermined { unanswered, half_open, one_way, no_reply } = aggregate.undetermined;
+pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool, hidden: Hidden) -> Cells {
+    let Undetermined { unanswered, half_open, no_reply, .. } = aggregate.undetermined;
     let mut cells = match kind {
         Kind::Asymmetry => {
-            let Routes { asymmetric, answered, open_symmetric, open_one_way, open_no_reply } =
-                Routes::of(aggregate, has_retired);
-            // Those that are left out may all have been answered, by any route.
-            let left_out = aggregate.left_out.get();
-            let most = asymmetric + open_symmetric + open_one_way + open_no_reply + left_out;
+            let [least, most] = Routes::of(aggregate, has_retired).bounds(aggregate.left_out.get(), hidden);
             vec![
-                ("undetermined", count(one_way.get() + no_reply.get())),
-                ("maybe_one_way", count(one_way.get())),
+                ("undetermined", count(maybe_one_way(aggregate) + no_reply.get())),
+                ("maybe_one_way", count(maybe_one_way(aggregate))),
                 ("maybe_no_reply", count(no_reply.get())),
-                ("asymmetric_min_pct", percent(Some(asymmetric), answered + left_out)),
-                ("asymmetric_max_pct", percent(Some(most), answered + open_no_reply + left_out)),
+                ("asymmetric_min_pct", least),
+                ("asymmetric_max_pct", most),
             ]
         }
         Kind::Handshakes => vec![
@@ -105,10 +128,11 @@ pub fn weight(kind: Kind, aggregate: &Aggregate) -> (u64, u64) {
 struct Routes {
     asymmetric: u64,
     answered: u64,
-    /// These are asymmetric too if one direction alone crossed a missing or retired tap. Summaries do not say which of
-    /// the `other_taps` connections are symmetric, so this is the most that can be.
-    open_symmetric: u64,
-    /// These are if their other direction did.
+    /// These are asymmetric too if a missing or retired tap saw one direction alone, or if a side that was silent
+    /// speaks at another tap. Summaries do not say which of the partial connections are among them, so this is the most
+    /// that can be.
+    open_others: u64,
+    /// These are if such a tap saw their other direction.
     open_one_way: u64,
     open_no_reply: u64,
 }
@@ -118,14 +142,28 @@ impl Routes {
         let paths = |path: Path| aggregate.paths[path as usize].get();
         let open = |path, undetermined: u64| if has_retired { paths(path) } else { undetermined };
         let Undetermined { one_way, no_reply, .. } = aggregate.undetermined;
-        let seen_both_ways = other_taps(aggregate).saturating_sub(one_way.get() + no_reply.get());
+        let open_one_way = open(Path::OneWay, one_way.get());
+        let others = paths(Path::Symmetric) + paths(Path::OneWay).saturating_sub(open_one_way);
+        let partial_others = other_taps(aggregate).saturating_sub(one_way.get() + no_reply.get());
         Routes {
             asymmetric: paths(Path::Asymmetric),
             answered: paths(Path::Symmetric) + paths(Path::Asymmetric) + paths(Path::OneWay),
-            open_symmetric: open(Path::Symmetric, seen_both_ways.min(paths(Path::Symmetric))),
-            open_one_way: open(Path::OneWay, one_way.get()),
+            open_others: open(Path::Symmetric, partial_others + aggregate.may_be_two_way.get()).min(others),
+            open_one_way,
             open_no_reply: open(Path::NoReply, no_reply.get()),
         }
+    }
+
+    /// The least and the most that the share can be. Those that are `left_out` may all have been answered, by any route.
+    fn bounds(&self, left_out: u64, hidden: Hidden) -> [Value; 2] {
+        let (answered, may_be_answered) =
+            (self.answered + left_out, self.answered + left_out + self.open_no_reply);
+        let least = if hidden == Hidden::Nothing { self.asymmetric } else { 0 };
+        let most = match hidden {
+            Hidden::Anything => may_be_answered,
+            _ => self.asymmetric + self.open_others + self.open_one_way + self.open_no_reply + left_out,
+        };
+        [percent(Some(least), answered), percent(Some(most), may_be_answered)]
     }
 
     /// A lone SYN is usually just that, so open `no_reply` connections only keep the share from being zero.
@@ -135,10 +173,14 @@ impl Routes {
     }
 }
 
+fn maybe_one_way(aggregate: &Aggregate) -> u64 {
+    aggregate.undetermined.one_way.get() + aggregate.may_be_two_way.get()
+}
+
 fn asymmetry(aggregate: &Aggregate, has_retired: bool) -> Cells {
     let certain = |path: Path| {
         aggregate.paths[path as usize].get().saturating_sub(match path {
-            Path::OneWay => aggregate.undetermined.one_way.get(),
+            Path::OneWay => maybe_one_way(aggregate),
             Path::NoReply => aggregate.undetermined.no_reply.get(),
             Path::Symmetric | Path::Asymmetric => 0,
         })

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use crosstap_export::TapHealth;
 use crosstap_export::layout::MINUTE_US;
-use crosstap_export::summary::{NameId, Summary};
+use crosstap_export::summary::{Absence, NO_NAME, NameId, Summary};
 use crosstap_timing::{DEFAULT_COMMIT_INTERVAL_US, SECOND};
 
 use crate::Query;
@@ -46,6 +46,8 @@ struct Tap {
     site: Option<String>,
     /// Those of one cause are in order, and do not touch.
     spells_us: BTreeMap<Cause, Vec<Range<u64>>>,
+    /// Earlier minutes have shown where its first gap began.
+    is_traced: bool,
 }
 
 impl MissingTaps {
@@ -56,14 +58,18 @@ impl MissingTaps {
 
     pub fn in_minute(minute: u64, summary: &Summary) -> MissingTaps {
         let mut missing = MissingTaps::within(minute..minute + 1);
-        missing.add(minute, summary);
+        missing.add_own_minute(minute, summary);
         missing
     }
 
     /// Minutes come in order.
     pub fn add(&mut self, minute: u64, summary: &Summary) {
-        let start_us = minute * MINUTE_US;
         self.add_earlier_minutes(minute, summary);
+        self.add_own_minute(minute, summary);
+    }
+
+    fn add_own_minute(&mut self, minute: u64, summary: &Summary) {
+        let start_us = minute * MINUTE_US;
         for &((tap, _), absence) in summary.tables.absences.rows() {
             for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {
                 self.extend(summary, tap, Cause::Gap, start_us + second * SECOND, SECOND);
@@ -84,14 +90,45 @@ impl MissingTaps {
         self.latest_minute_us = start_us;
     }
 
-    /// Takes what a minute, which may lie after the range, says of the long gaps that lead up to it.
+    /// Takes what a minute, which may lie after the range, says of the gaps that lead up to it.
     pub fn add_earlier_minutes(&mut self, minute: u64, summary: &Summary) {
         for &((tap, _), absence) in summary.tables.absences.rows() {
-            let from_us =
-                (minute.saturating_sub(absence.earlier_minutes) * MINUTE_US).max(self.range_us.start);
+            let from_us = minute.saturating_sub(absence.earlier_minutes) * MINUTE_US;
             if let length_us @ 1.. = (minute * MINUTE_US).min(self.range_us.end).saturating_sub(from_us) {
                 self.extend(summary, tap, Cause::Gap, from_us, length_us);
             }
+        }
+    }
+
+    /// The latest minute before the range that may hold more of a gap that was under way when the range began.
+    pub fn minute_to_trace(&self) -> Option<u64> {
+        let starts_us = self.taps.values().filter_map(|tap| tap.open_start_us(self.range_us.start));
+        starts_us.max().map(|start_us| start_us / MINUTE_US - 1)
+    }
+
+    /// Takes the summary of the [`minute_to_trace`](Self::minute_to_trace).
+    pub fn trace(&mut self, minute: u64, summary: &Summary) {
+        let end_us = (minute + 1) * MINUTE_US;
+        for (name, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.open_start_us(end_us) == Some(end_us)) {
+            let absence =
+                summary.names.find(name).and_then(|tap| summary.tables.absences.get((tap, NO_NAME)));
+            let Absence { missing_seconds, earlier_minutes, .. } = absence.copied().unwrap_or_default();
+            let last_seconds = u64::from((missing_seconds << (u64::BITS - 60)).leading_ones());
+            tap.is_traced = last_seconds < 60;
+            let start_us = if tap.is_traced {
+                end_us - last_seconds * SECOND
+            } else {
+                minute.saturating_sub(earlier_minutes) * MINUTE_US
+            };
+            tap.spells_us.entry(Cause::Gap).and_modify(|spells_us| spells_us[0].start = start_us);
+        }
+    }
+
+    /// Whether a spell may have begun before its start.
+    fn may_be_older(&self, tap: &str, (cause, spell_us): &Spell) -> bool {
+        match cause {
+            Cause::Gap => self.taps[tap].open_start_us(self.range_us.start) == Some(spell_us.start),
+            Cause::Untimed | Cause::Retired => spell_us.start == self.range_us.start,
         }
     }
 
@@ -122,7 +159,14 @@ impl MissingTaps {
     }
 
     pub fn has_missing(&self) -> bool {
-        self.taps.values().flat_map(|tap| tap.spells_us.keys()).any(|&cause| cause != Cause::Retired)
+        self.names_and_sites().next().is_some()
+    }
+
+    /// Of the taps that were missing.
+    pub fn names_and_sites(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
+        let missing =
+            self.taps.iter().filter(|(_, tap)| tap.spells_us.keys().any(|&cause| cause != Cause::Retired));
+        missing.map(|(name, tap)| (name.as_str(), tap.site.as_deref()))
     }
 
     pub fn has_retired(&self) -> bool {
@@ -167,12 +211,15 @@ impl MissingTaps {
         spells.sort_by_key(|(.., (_, spell_us))| spell_us.start);
         spells
             .into_iter()
-            .map(|(name, site, spell)| row(name, site, self.is_ongoing(&spell), spell))
+            .map(|(name, site, spell)| {
+                let is_exact = spell.0 == Cause::Gap && !self.may_be_older(name, &spell);
+                row(name, site, is_exact, self.is_ongoing(&spell), spell)
+            })
             .collect()
     }
 
     pub fn blank_row() -> Cells {
-        row("", None, false, (Cause::Gap, 0..0))
+        row("", None, false, false, (Cause::Gap, 0..0))
     }
 
     /// A sentence for each missing tap, and then one for each retired one if `with_retired`.
@@ -182,6 +229,7 @@ impl MissingTaps {
         let note = |(name, spells): &(&str, Vec<Spell>)| {
             let phrase = |spell @ (cause, spell_us): &Spell| {
                 let [from, to] = [spell_us.start, spell_us.end].map(|time_us| time(time_us).for_table());
+                let from = if self.may_be_older(name, spell) { format!("{from} or earlier") } else { from };
                 match (cause, self.is_ongoing(spell)) {
                     (Cause::Gap, true) => format!("missing since {from} and not back by {to}"),
                     (Cause::Gap, false) => format!("missing from {from} to {to}"),
@@ -207,6 +255,12 @@ impl MissingTaps {
 }
 
 impl Tap {
+    /// The start of its first gap, if that is the start of a minute up to `latest_us` and the minute before is unread.
+    fn open_start_us(&self, latest_us: u64) -> Option<u64> {
+        let start_us = self.spells_us.get(&Cause::Gap)?.first()?.start;
+        (!self.is_traced && (1..=latest_us).contains(&start_us)).then_some(start_us)
+    }
+
     fn spells(&self, causes: &[Cause]) -> Vec<Spell> {
         let of = |cause| self.spells_us.get(&cause).into_iter().flatten();
         let mut spells: Vec<_> = (causes.iter())
@@ -217,14 +271,14 @@ impl Tap {
     }
 }
 
-fn row(tap: &str, site: Option<&str>, is_ongoing: bool, (cause, spell_us): Spell) -> Cells {
+fn row(tap: &str, site: Option<&str>, is_exact: bool, is_ongoing: bool, (cause, spell_us): Spell) -> Cells {
     vec![
         ("tap", Value::Text(tap.to_owned())),
         ("site", site.map_or(Value::Null, |site| Value::Text(site.to_owned()))),
         ("state", Value::Text(if cause == Cause::Retired { "retired" } else { "missing" }.to_owned())),
         ("from", time(spell_us.start)),
         ("to", time(spell_us.end)),
-        ("exact", Value::Flag(cause == Cause::Gap)),
+        ("exact", Value::Flag(is_exact)),
         ("ongoing", Value::Flag(is_ongoing)),
     ]
 }

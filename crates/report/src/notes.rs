@@ -1,5 +1,8 @@
 //! The sentences under a report that say what its rows leave open.
 
+use std::ops::Range;
+
+use crosstap_export::layout::minutes_text;
 use crosstap_export::summary::{Scope, Summary};
 
 use crate::missing::MissingTaps;
@@ -10,10 +13,21 @@ use crate::{By, Kind};
 pub struct Doubts {
     has_left_out: bool,
     has_version_1: bool,
+    /// A link that lost something has bare ACKs among its segments.
+    has_acks: bool,
+    /// Runs of minutes.
+    abandoned: Vec<Range<u64>>,
 }
 
 impl Doubts {
-    pub fn add(&mut self, summary: &Summary) {
+    /// Minutes come in order.
+    pub fn add(&mut self, minute: u64, summary: &Summary) {
+        self.has_acks |=
+            summary.tables.links.rows().iter().any(|(_, link)| link.segments.has_acks && link.lost.get() > 0);
+        if summary.is_abandoned {
+            let start = self.abandoned.pop_if(|last| last.end == minute).map_or(minute, |last| last.start);
+            self.abandoned.push(start..minute + 1);
+        }
         for (_, aggregate) in summary.tables.aggregates(Scope::Tap).rows() {
             self.has_left_out |=
                 aggregate.left_out.get() > 0 || aggregate.left_out_traffic.sum("packets") > Some(0);
@@ -22,10 +36,15 @@ impl Doubts {
     }
 
     pub fn notes(&self, kind: Kind, by: By, is_of_links: bool, missing: &MissingTaps) -> Vec<String> {
+        let abandoned = self.abandoned.iter().map(|minutes| {
+            let time = minutes_text(minutes.clone());
+            format!("Some traffic of {time} was abandoned, so its counts are too low and it has no rates or means.")
+        });
         if kind == Kind::Gaps {
-            return Vec::new();
+            return abandoned.collect();
         }
         let mut notes = missing.notes(kind == Kind::Asymmetry);
+        notes.extend(abandoned);
         let mut note = |holds: bool, text: &str| notes.extend(holds.then(|| text.to_owned()));
         let open = match kind {
             _ if is_of_links => {
@@ -48,6 +67,11 @@ impl Doubts {
             self.has_left_out && kind != Kind::Taps,
             "Traffic is left out where one of its own taps had a gap, or it is partial for another reason. Where that is \
              over a tenth, the rest gives no rate or mean.",
+        );
+        note(
+            self.has_acks && is_of_links && kind == Kind::Loss,
+            "Some minutes have summaries from before version 4. Their lost_pct is of all packets, so it is too low on a \
+             link that carries many bare ACKs.",
         );
         let version_1 = match by {
             By::Server => "Some minutes have summaries of version 1, which hold no servers.",

@@ -3,14 +3,14 @@
 use std::ops::Range;
 
 use crosstap_export::Problem;
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::{MINUTE_US, minutes_text};
 use crosstap_export::summary::{Absence, Aggregate, NO_NAME, Scope, Summary, Wanted};
-use crosstap_sink::{Sink, SinkError, Source, inspect};
+use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::Feeds;
-use crate::measures::Cells;
+use crate::measures::{Cells, forget_rates};
 use crate::missing::MissingTaps;
 use crate::moves::Moves;
 use crate::notes::Doubts;
@@ -20,6 +20,9 @@ use crate::view::{NO_KEY, View};
 use crate::{By, Kind, Query, Table, load};
 
 const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
+
+/// The most minutes that are read to learn when gaps began.
+const TRACED_MINUTES: usize = 30;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReportError {
@@ -38,8 +41,8 @@ pub enum ReportError {
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;
-    let blank =
-        View { summary: &Summary::default(), kind, by, scope, query, has_retired: false, dead_links: &[] };
+    let (summary, missing) = (&Summary::default(), &MissingTaps::default());
+    let blank = View { summary, kind, by, scope, query, missing, dead_links: &[], doubted_links: &[] };
     let mut table = tabulate(sink, blank).await?;
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
@@ -78,7 +81,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         ends_with_traffic = minute + 1 == range.end && has_traffic(&summary);
         last_minute = minute;
         missing.add(minute, &summary);
-        doubts.add(&summary);
+        doubts.add(minute, &summary);
         if kind == Kind::Taps {
             feeds.add(minute, &summary);
         }
@@ -91,7 +94,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
             all.problems.extend(summary.problems);
         } else {
             // The samples would grow with the range.
-            summary.tables.health = Default::default();
+            (summary.tables.health, summary.tables.drops) = Default::default();
             all.merge(&summary);
         }
         std::future::ready(Ok(()))
@@ -101,6 +104,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     if !ends_with_traffic {
         look_ahead(sink, range.end, &mut missing).await?;
     }
+    trace_gaps(sink, &mut missing).await?;
     // If nothing follows, the run is over, and so are its gaps and drops.
     let end_us = range.end.saturating_mul(MINUTE_US);
     if range.end < u64::MAX && (feeds.end_short_of(end_us) || feeds.has_unsampled_gap()) {
@@ -109,15 +113,20 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         feeds.close(end_us, later.as_ref());
     }
     finder.doubt(found.doubtful);
-    if finder.has_spell_before(range.start) {
-        finder.doubt(inspect(sink, looked_back, Source::Summaries).await?.doubtful);
+    let mut earlier_doubt = None;
+    if finder.has_links() && !looked_back.is_empty() {
+        finder.doubt(inspect(sink, looked_back.clone(), Source::Summaries).await?.doubtful);
+        earlier_doubt = finder.first_doubtful(&looked_back).map(|minute| {
+            let time = minutes_text(minute..minute + 1);
+            format!("The summaries of {time} are not whole, so a link that died before the range may not be named.")
+        });
     }
 
     let problems = before.into_iter().flat_map(|(_, before)| before.problems);
     let problems =
         std::mem::take(&mut all.problems).into_iter().chain(problems).chain(found.problems).collect();
-    let dead_links = &finder.finish(query);
-    let view = View { summary: &all, has_retired: missing.has_retired(), dead_links, ..blank };
+    let [dead_links, doubted_links] = &finder.finish(query);
+    let view = View { summary: &all, missing: &missing, dead_links, doubted_links, ..blank };
     let nothing = Aggregate::default();
     let (mut header, mut rows) = match (kind, by) {
         (Kind::Gaps, _) => (MissingTaps::blank_row(), missing.rows(query)),
@@ -137,14 +146,22 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         ),
     };
     rows.truncate(query.limit.unwrap_or(usize::MAX));
-    if kind != Kind::Gaps && by != By::Minute {
+    if all.is_abandoned {
+        rows.iter_mut().for_each(forget_rates);
+    }
+    if kind != Kind::Gaps && by != By::Minute && !is_of_links {
         let cells = missing.cells();
         rows.iter_mut().chain([&mut header]).for_each(|row| row.extend_from_slice(&cells));
     }
     Ok(Table {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
-        notes: [view.dead_link_notes(), doubts.notes(kind, by, is_of_links, &missing)].concat(),
+        notes: [
+            view.dead_link_notes(),
+            doubts.notes(kind, by, is_of_links, &missing),
+            earlier_doubt.into_iter().collect(),
+        ]
+        .concat(),
         problems,
     })
 }
@@ -172,6 +189,20 @@ async fn look_ahead(sink: &Sink, end: u64, missing: &mut MissingTaps) -> Result<
     Ok(())
 }
 
+/// Reads back to the starts of the gaps that were under way when the range began. A summary of version 4 leads there in
+/// one step, and an older one only to the minute before it.
+async fn trace_gaps(sink: &Sink, missing: &mut MissingTaps) -> Result<(), SinkError> {
+    for _ in 0..TRACED_MINUTES {
+        let Some(minute) = missing.minute_to_trace() else { break };
+        let summary = read_minute(sink, minute, SMALLEST).await?;
+        if summary.is_abandoned || !summary.problems.is_empty() {
+            break;
+        }
+        missing.trace(minute, &summary);
+    }
+    Ok(())
+}
+
 fn has_traffic(summary: &Summary) -> bool {
     !summary.tables.aggregates(Scope::Tap).rows().is_empty()
 }
@@ -180,24 +211,30 @@ fn has_traffic(summary: &Summary) -> bool {
 struct MinuteRow {
     start_us: u64,
     measures: Cells,
-    missing: Cells,
-    /// It has traffic that passes the filters, or a missing tap leaves that open.
+    /// Those that follow the dead links.
+    last: Cells,
+    /// It has traffic that passes the filters, or what is missing leaves that open.
     is_shown: bool,
 }
 
 impl MinuteRow {
     fn of(minute: u64, view: View) -> MinuteRow {
         let missing = MissingTaps::in_minute(minute, view.summary);
-        let view = View { has_retired: missing.has_retired(), ..view };
-        let (has_traffic, measures) = if view.query.link.is_some() {
+        let view = View { missing: &missing, ..view };
+        let mut last = missing.cells();
+        let (has_traffic, mut measures) = if view.query.link.is_some() {
             let link = view.links().next();
+            last.extend(view.last_link_cells(link));
             (link.is_some(), view.link_measures(link))
         } else {
             let aggregate = view.aggregates().next().map(|(_, aggregate)| aggregate);
             (aggregate.is_some(), view.aggregate_row(NO_KEY, aggregate.unwrap_or(&Aggregate::default()), &[]))
         };
-        let is_shown = has_traffic || missing.has_missing();
-        MinuteRow { start_us: minute * MINUTE_US, measures, missing: missing.cells(), is_shown }
+        if view.summary.is_abandoned {
+            forget_rates(&mut measures);
+        }
+        let is_shown = has_traffic || missing.has_missing() || view.summary.is_abandoned;
+        MinuteRow { start_us: minute * MINUTE_US, measures, last, is_shown }
     }
 
     /// Also returns whether the row is shown. `view` has the whole range's dead links.
@@ -208,7 +245,7 @@ impl MinuteRow {
         let dead = View { dead_links, ..view }.dead_link_cells(None);
         let is_shown = self.is_shown || !(dead.is_empty() || dead_links.is_empty());
         (
-            [vec![("minute", Value::Time(self.start_us as i64))], self.measures, dead, self.missing].concat(),
+            [vec![("minute", Value::Time(self.start_us as i64))], self.measures, dead, self.last].concat(),
             is_shown,
         )
     }

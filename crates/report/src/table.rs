@@ -27,12 +27,15 @@ impl Table {
     pub fn print(&self, out: impl Write, format: Format, width: Option<usize>) -> io::Result<()> {
         let is_noted =
             |name| NOTED_COLUMNS.contains(&name) || (name == "missing_taps" && self.columns[0] != "minute");
-        let shown = self.columns.iter().take_while(|name| format != Format::Table || !is_noted(name));
-        let columns: Vec<String> = shown.map(|&name| name.to_owned()).collect();
-        let (count, mut out) = (columns.len(), io::BufWriter::new(out));
+        let shown =
+            (0..self.columns.len()).filter(|&at| format != Format::Table || !is_noted(self.columns[at]));
+        let columns: Vec<String> = shown.clone().map(|at| self.columns[at].to_owned()).collect();
+        let mut out = io::BufWriter::new(out);
         let mut printer = RowPrinter::new(&mut out, format, columns)?;
         printer.fit(width, self.columns.iter().take_while(|name| KEY_COLUMNS.contains(name)).count());
-        self.rows.iter().try_for_each(|row| printer.print(&row[..count]))?;
+        self.rows
+            .iter()
+            .try_for_each(|row| printer.print(&Vec::from_iter(shown.clone().map(|at| row[at].clone()))))?;
         printer.finish()?;
         if format == Format::Table && !self.notes.is_empty() {
             writeln!(out)?;

@@ -7,7 +7,8 @@ use crosstap_export::summary::{Aggregate, Key, Measure, NO_NAME, NameId, Scope, 
 
 use crate::dead_links::DeadLink;
 use crate::health::Feeds;
-use crate::measures::{Cells, failed_handshakes, later_measures, measures, weight};
+use crate::measures::{Cells, Hidden, failed_handshakes, later_measures, measures, weight};
+use crate::missing::MissingTaps;
 use crate::text::Value;
 use crate::{By, Kind, Query, clocks};
 
@@ -23,10 +24,12 @@ pub struct View<'a> {
     pub by: By,
     pub scope: Scope,
     pub query: &'a Query,
-    /// Whether a tap was retired in the summary's time.
-    pub has_retired: bool,
+    /// In the summary's time.
+    pub missing: &'a MissingTaps,
     /// The links that were dead in that time, and pass the filters.
     pub dead_links: &'a [DeadLink],
+    /// Those that may have been.
+    pub doubted_links: &'a [DeadLink],
 }
 
 impl<'a> View<'a> {
@@ -91,15 +94,38 @@ impl<'a> View<'a> {
             By::Group => vec![("group", self.text(first))],
             By::Total | By::Minute | By::Link | By::Server => Vec::new(),
         };
-        cells.extend(measures(self.kind, aggregate, self.has_retired));
+        cells.extend(measures(self.kind, aggregate, self.missing.has_retired()));
         if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && self.scope != Scope::Group {
             let own =
                 links.iter().filter(|&&(up, down)| self.by == By::Total || up == first || down == first);
             let named = own.take(LINKS_NAMED).map(|&key| self.link_name(key));
             cells.push(("lossy_links", Value::List(named.collect())));
         }
-        cells.extend(later_measures(self.kind, aggregate, self.has_retired));
+        cells.extend(later_measures(
+            self.kind,
+            aggregate,
+            self.missing.has_retired(),
+            self.hidden((first, second)),
+        ));
         cells
+    }
+
+    /// What missing taps may have kept out of a row. A minute's row has no key, and stands for what the query names.
+    fn hidden(self, key: Key) -> Hidden {
+        let [first, second] = self.names(key);
+        let mut missing = self.missing.names_and_sites();
+        let is_blind = match self.scope {
+            Scope::Tap => missing.any(|(tap, _)| Some(tap) == first.or(self.query.tap.as_deref())),
+            Scope::Pair => missing.any(|(tap, _)| [first, second].contains(&Some(tap))),
+            Scope::Site => missing.any(|(_, site)| {
+                site == first.or(self.query.site.as_deref()).filter(|site| !site.is_empty())
+            }),
+            Scope::Total | Scope::Group => match missing.take(2).count() {
+                1 => return Hidden::AtOneTap,
+                count => count > 1,
+            },
+        };
+        if is_blind { Hidden::Anything } else { Hidden::Nothing }
     }
 
     /// The servers that have any of what the report is about, worst first.
@@ -158,7 +184,7 @@ impl<'a> View<'a> {
             "clock_error_us",
             offset.and_then(|offset| offset.error_us).map_or(Value::Null, Value::Number),
         ));
-        cells.extend(later_measures(Kind::Taps, &aggregate, false));
+        cells.extend(later_measures(Kind::Taps, &aggregate, false, Hidden::Nothing));
         cells
     }
 }

@@ -105,6 +105,9 @@ struct OpenFile {
     summarised: BTreeSet<u64>,
 }
 
+/// A problem, and the minutes that may lack a summary because of it.
+type Verdict = (Problem, Vec<u64>);
+
 /// A file whose counterpart is not listed.
 enum Unpaired {
     Summary {
@@ -190,7 +193,7 @@ impl Audit<'_> {
     /// Drops the record files that end before the minute, and returns those that lack a summary.
     fn close_before(&mut self, minute: u64) -> Vec<Unpaired> {
         let closed: Vec<_> = self.open.extract_if(.., |open| open.file.minutes.end <= minute).collect();
-        let lacks_some = |open: &OpenFile| self.lacking(open, open.file.minutes.clone()).is_some();
+        let lacks_some = |open: &OpenFile| self.lacking(open, open.file.minutes.clone()).next().is_some();
         let mut unpaired: Vec<_> = closed.into_iter().filter(lacks_some).map(Unpaired::Records).collect();
         for (summary, path) in self.listed.extract_if(..(minute, String::new()), |_, _| true) {
             if !self.summaries_only.contains(&summary) {
@@ -201,35 +204,35 @@ impl Audit<'_> {
         unpaired
     }
 
-    /// The first of the minutes that is checked, and has no summary of the file.
-    fn lacking(&self, open: &OpenFile, minutes: Range<u64>) -> Option<u64> {
+    /// Those of the minutes that are checked, and have no summary of the file.
+    fn lacking(&self, open: &OpenFile, minutes: Range<u64>) -> impl Iterator<Item = u64> {
         let start = minutes.start.max(self.minutes.start).max(self.summaries_from);
-        (start..minutes.end.min(self.minutes.end)).find(|minute| !open.summarised.contains(minute))
+        (start..minutes.end.min(self.minutes.end)).filter(|minute| !open.summarised.contains(minute))
     }
 
     async fn judge_all(&mut self, unpaired: Vec<Unpaired>) -> Result<(), SinkError> {
         let judged: Vec<_> = unpaired.iter().map(|file| self.judge(file)).collect();
         let outcomes: Vec<_> = stream::iter(judged).buffered(REQUESTS_AT_ONCE).collect().await;
-        for (file, outcome) in unpaired.iter().zip(outcomes) {
+        for outcome in outcomes {
             // A file that has gone since it was listed needs no counterpart.
             let outcome = outcome.or_else(|error| if error.is_not_found() { Ok(None) } else { Err(error) });
-            let Some(problem) = outcome? else { continue };
+            let Some((problem, doubtful)) = outcome? else { continue };
             self.found.problems.push(problem);
-            self.found.doubtful.extend(match file {
-                Unpaired::Summary { .. } => None,
-                Unpaired::Records(open) => Some(open.file.minutes.clone()),
-                &Unpaired::Listing { minute, .. } => Some(minute..minute + 1),
-            });
+            self.found.doubtful.extend(doubtful.into_iter().map(|minute| minute..minute + 1));
         }
         Ok(())
     }
 
-    async fn judge(&self, unpaired: &Unpaired) -> Result<Option<Problem>, SinkError> {
-        match unpaired {
-            Unpaired::Summary { name, minute, holder } => self.judge_summary(name, *minute, holder).await,
-            Unpaired::Records(open) => self.judge_records(open).await,
-            Unpaired::Listing { path, name, minute } => self.judge_listing(path, name, *minute).await,
-        }
+    async fn judge(&self, unpaired: &Unpaired) -> Result<Option<Verdict>, SinkError> {
+        Ok(match unpaired {
+            Unpaired::Summary { name, minute, holder } => {
+                self.judge_summary(name, *minute, holder).await?.map(|problem| (problem, Vec::new()))
+            }
+            Unpaired::Records(open) => self.judge_records(open).await?,
+            Unpaired::Listing { path, name, minute } => {
+                self.judge_listing(path, name, *minute).await?.map(|problem| (problem, vec![*minute]))
+            }
+        })
     }
 
     async fn judge_summary(
@@ -264,30 +267,29 @@ impl Audit<'_> {
         Ok(Some(self.sink.problem(&summary_path(minute, name), text)))
     }
 
-    async fn judge_records(&self, open: &OpenFile) -> Result<Option<Problem>, SinkError> {
+    async fn judge_records(&self, open: &OpenFile) -> Result<Option<Verdict>, SinkError> {
         let RecordPath { path, name, minutes, .. } = &open.file;
         if self.is_being_published(path, name).await? {
             return Ok(None);
         }
-        let mut lacking = self
-            .lacking(open, minutes.start..minutes.start + 1)
-            .or(self.lacking(open, minutes.end - 1..minutes.end));
-        // No record may have ended in a minute between those two.
-        if lacking.is_none() {
-            lacking = match self.sink.footer(path).await {
-                Ok(footer) => footer.minutes().find_map(|minutes| self.lacking(open, minutes)),
-                Err(SinkError::Unreadable { cause, .. }) => {
-                    return Ok(Some(self.sink.problem(path, cause)));
-                }
-                Err(error) => return Err(error),
-            };
-        }
-        Ok(lacking.map(|minute| {
+        let footer = match self.sink.footer(path).await {
+            Err(SinkError::Unreadable { cause, .. }) => {
+                return Ok(Some((
+                    self.sink.problem(path, cause),
+                    self.lacking(open, minutes.clone()).collect(),
+                )));
+            }
+            footer => footer?,
+        };
+        // No record may have ended between its first minute and its last. A footer of version 1 does not say.
+        let summarised = footer.minutes().chain([minutes.start, minutes.end - 1].map(|end| end..end + 1));
+        let lacking: Vec<_> = summarised.flat_map(|minutes| self.lacking(open, minutes)).collect();
+        Ok(lacking.first().copied().map(|minute| {
             let text = format!(
                 "its summary is missing, or it is a copy. Look-ups find records of {} that reports do not count",
                 layout::minutes_text(minute..minute + 1)
             );
-            self.sink.problem(path, text)
+            (self.sink.problem(path, text), lacking)
         }))
     }
 

@@ -119,6 +119,7 @@ pub struct Listing {
     folder: String,
     summaries: Vec<String>,
     roll_ups: Vec<RollUp>,
+    pub is_abandoned: bool,
 }
 
 /// The one that covers the most files is the greatest.
@@ -132,7 +133,9 @@ impl Listing {
     pub async fn of(sink: &Sink, minute: u64) -> Result<Listing, SinkError> {
         let folder = layout::minute_folder(layout::SUMMARIES, minute);
         let (mut summaries, mut roll_ups) = (Vec::new(), Vec::new());
-        for path in sink.list(&folder).await? {
+        let paths = sink.list(&folder).await?;
+        let is_abandoned = paths.contains(&layout::abandoned_path(minute));
+        for path in paths {
             let name = path[folder.len() + 1..].to_owned();
             if name.ends_with(".summary") {
                 summaries.push(name);
@@ -142,7 +145,7 @@ impl Listing {
                 roll_ups.push(RollUp { files_covered, name });
             }
         }
-        Ok(Listing { minute, folder, summaries, roll_ups })
+        Ok(Listing { minute, folder, summaries, roll_ups, is_abandoned })
     }
 
     fn path(&self, name: &str) -> String {
@@ -194,6 +197,7 @@ impl Listing {
         while let Some((file, path)) = files.try_next().await? {
             reading = off_thread(move || reading.with_summary(path, &file, wanted)).await;
         }
+        reading.summary.is_abandoned = self.is_abandoned;
         Ok(reading)
     }
 }

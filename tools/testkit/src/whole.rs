@@ -28,5 +28,11 @@ impl PushWhole for Exporter {
 fn worst_link(direction: &Direction) -> Option<Passage> {
     let ((up, down), lost) = direction.lost_between.zip(direction.lost_between_taps)?;
     let (packets, lossy_directions) = (direction.packets, (lost > 0).into());
-    Some(Passage { packets, lost: lost.cast_signed(), lossy_directions, ..Passage::between(up, down) })
+    Some(Passage {
+        packets,
+        segments: packets,
+        lost: lost.cast_signed(),
+        lossy_directions,
+        ..Passage::between(up, down)
+    })
 }

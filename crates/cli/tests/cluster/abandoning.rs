@@ -6,10 +6,8 @@ use serde_json::Value;
 
 use crate::harness::*;
 
-/// An open bug: see journal/bugs/reports-after-abandon.md.
-#[test]
-#[should_panic(expected = "the report is short, and has no note")]
-fn a_report_says_that_summaries_of_its_time_were_abandoned() {
+/// A node that has lost the files of its second replay, and knows it. Also returns the packets of both replays.
+fn with_lost_files() -> (Rig, u64) {
     let mut rig = Rig::start(1, &[""; 0], Duration::from_secs(1));
     let replay = |rig: &Rig, start: u64| {
         let traffic = format!("demo,taps=1,pps=1k,established=10,duration=1s,start={start}");
@@ -36,10 +34,42 @@ fn a_report_says_that_summaries_of_its_time_were_abandoned() {
     rig.cluster.nodes[0].start().unwrap();
     let status =
         rig.cluster.wait_for("miss its files", LIMIT, |status| !status.unreadable_files.is_empty()).unwrap();
-    succeed(&mut rig.command("admin abandon --lose-data"));
+    (rig, status.totals.packets)
+}
 
+fn assert_noted(rig: &Rig, packets: u64) {
     let output = crosstap("report loss --by total --format jsonl").arg(rig.sink()).output().unwrap();
-    let row: Value = serde_json::from_slice(&output.stdout).unwrap();
-    let is_short = row["packets"].as_u64().is_some_and(|packets| packets < status.totals.packets);
-    assert!(!is_short || !output.stderr.is_empty(), "the report is short, and has no note");
+    let (row, notes) =
+        (serde_json::from_slice::<Value>(&output.stdout).unwrap(), String::from_utf8_lossy(&output.stderr));
+    assert!(row["packets"].as_u64().unwrap() < packets && row["retransmitted_pct"].is_null(), "{row}");
+    assert!(
+        output.status.success() && notes.contains("traffic of 2023-11-14 22:13 was abandoned"),
+        "{notes}"
+    );
+}
+
+fn wait_for_mark(rig: &mut Rig) {
+    let mark = rig.sink().join("summaries/2023-11-14/22/13/abandoned.lost");
+    rig.cluster.wait_for("mark the minute", LIMIT, |_| mark.exists()).unwrap();
+}
+
+#[test]
+fn a_report_says_that_summaries_of_its_time_were_abandoned() {
+    let (mut rig, packets) = with_lost_files();
+    succeed(&mut rig.command("admin abandon --lose-data"));
+    wait_for_mark(&mut rig);
+    assert_noted(&rig, packets);
+}
+
+#[test]
+fn minutes_that_are_abandoned_while_the_sink_is_away_are_marked_by_a_later_leader() {
+    let (mut rig, packets) = with_lost_files();
+    let away = rig.dir.path().join("away");
+    std::fs::rename(rig.sink(), &away).unwrap();
+    succeed(&mut rig.command("admin abandon --lose-data"));
+    rig.cluster.nodes[0].kill().unwrap();
+    std::fs::rename(away, rig.sink()).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    wait_for_mark(&mut rig);
+    assert_noted(&rig, packets);
 }

@@ -1,53 +1,54 @@
-//! What each tap's agents had refused and dropped by the end of each minute, for the samples of the taps' health.
+//! What the taps' agents have said that they refused and dropped in each minute, for the leader to write down.
 
 use std::collections::BTreeMap;
 
-use crosstap_export::layout::minute_of;
+use crosstap_export::summary::{Drops, FeedDrops, Merge};
 use crosstap_packet::TapId;
-use crosstap_protocol::messages::TapCounters;
+use crosstap_protocol::messages::{Heartbeat, MinuteLosses};
+use crosstap_timing::{SECOND, SteadyTime};
 
-/// One agent's running totals.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Losses {
-    pub incarnation: u32,
-    /// The minute of capture time in which they came to this.
-    pub minute: u64,
-    pub refused: u64,
-    /// In the capture or the buffer. `None` if the capture does not tell.
-    pub dropped: Option<u64>,
+/// A count is kept for this long after it was last heard. That outlasts a change of leader in an outage of the sink.
+const KEPT_US: u64 = 60 * 60 * SECOND;
+
+/// By minute and tap.
+pub type DropsByMinute = BTreeMap<(u64, TapId), FeedDrops>;
+
+#[derive(Default)]
+pub struct LossHistory(BTreeMap<TapId, TapLosses>);
+
+#[derive(Default)]
+struct TapLosses {
+    /// The feed that was heard last, and whether it told its capture's drops.
+    latest: (u64, bool),
+    /// By minute and feed, each with when it was heard.
+    counts: BTreeMap<(u64, u64), (Drops, SteadyTime)>,
 }
 
-/// By tap, oldest first. Each minute in which an agent's totals changed has its last ones.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct LossHistory(BTreeMap<TapId, Vec<Losses>>);
-
 impl LossHistory {
-    /// Enough for the minutes by which a tap is ahead of the commits, and for a few restarts.
-    pub const KEPT: usize = 16;
-
-    /// `counters` are those of the capture time before `reached_us`.
-    pub fn add(&mut self, tap: TapId, incarnation: u32, reached_us: u64, counters: &TapCounters) {
-        let new = Losses {
-            incarnation,
-            minute: minute_of(reached_us.saturating_sub(1)),
-            refused: counters.refused,
-            dropped: counters.capture_drops.map(|drops| drops.saturating_add(counters.dropped)),
-        };
-        let own = self.0.entry(tap).or_default();
-        match own.last_mut() {
-            Some(last) if last.incarnation > incarnation => {}
-            Some(last) if last.incarnation == incarnation && last.minute >= new.minute => *last = new,
-            Some(last) if *last == (Losses { minute: last.minute, ..new }) => {}
-            _ => {
-                own.push(new);
-                own.drain(..own.len().saturating_sub(Self::KEPT));
+    pub fn add(&mut self, tap: TapId, feed: u64, beat: &Heartbeat, now: SteadyTime) {
+        let (own, is_told) = (self.0.entry(tap).or_default(), beat.counters.capture_drops.is_some());
+        own.latest = (feed, is_told);
+        for &MinuteLosses { minute, refused, dropped } in &beat.losses {
+            let (drops, heard) = own.counts.entry((minute, feed)).or_insert((Drops::default(), now));
+            drops.merge(&Drops { refused, dropped, is_told });
+            *heard = now;
+            if own.counts.len() > MinuteLosses::MOST_KEPT {
+                own.counts.pop_first();
             }
         }
+        own.counts.retain(|_, (_, heard)| now < *heard + KEPT_US);
     }
 
-    /// A tap's totals up to the end of `minute`.
-    pub fn until(&self, tap: usize, minute: u64) -> &[Losses] {
-        let own = self.0.get(&(tap as TapId)).map_or(&[][..], Vec::as_slice);
-        &own[..own.iter().rposition(|losses| losses.minute <= minute).map_or(0, |last| last + 1)]
+    /// All that is known. Every tap that has been heard has a count in the `present` minute, if only of zero.
+    pub fn drops(&self, present: u64) -> DropsByMinute {
+        let mut all = DropsByMinute::new();
+        for (&tap, TapLosses { latest: (feed, is_told), counts }) in &self.0 {
+            let none = ((present, *feed), Drops { is_told: *is_told, ..Drops::default() });
+            for ((minute, feed), drops) in counts.iter().map(|(&key, &(drops, _))| (key, drops)).chain([none])
+            {
+                all.entry((minute, tap)).or_default().entry(feed).or_default().merge(&drops);
+            }
+        }
+        all
     }
 }

@@ -2,11 +2,15 @@
 
 use std::sync::Arc;
 
+use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{Admin, AdminCommand};
 
 use super::*;
 use crate::copy_rule::{CopyRule, holders_where};
+
+/// What a shard's open connections did in this time before its position may be in no summary yet.
+const UNBOOKED_US: u64 = 20 * crosstap_timing::SECOND;
 
 impl ClusterState {
     /// Why `admin` would be refused, in words for the operator.
@@ -120,16 +124,27 @@ impl ClusterState {
             Admin::Abandon { shards, files } => {
                 for &(shard, assigned_version) in shards {
                     if self.shard(shard).assigned_version == assigned_version {
-                        self.shard_mut(shard).chain.clear();
-                        self.stopped.remove(&shard);
-                        self.hand_over(shard, self.shard(shard).owner);
+                        self.abandon_shard(shard);
                     }
                 }
                 for file in files {
-                    self.member_mut(file.commit.node).outbox.remove(file);
+                    let file = self.member_mut(file.commit.node).outbox.remove(file);
+                    self.abandoned_minutes.extend(file.and_then(|file| summary_minute(&file.path)));
                 }
             }
         }
+    }
+
+    fn abandon_shard(&mut self, id: ShardId) {
+        let Shard { owner, position_us, ref chain, .. } = *self.shard(id);
+        if chain.last().is_some_and(|delta| delta.open_connections > 0) {
+            let minutes =
+                minute_of(position_us.saturating_sub(UNBOOKED_US))..=minute_of(position_us.saturating_sub(1));
+            self.abandoned_minutes.extend(minutes);
+        }
+        self.shard_mut(id).chain.clear();
+        self.stopped.remove(&id);
+        self.hand_over(id, owner);
     }
 
     pub(super) fn add_node(&mut self, spec: NodeSpec) {

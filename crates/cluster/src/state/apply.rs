@@ -40,6 +40,7 @@ impl ClusterState {
             Command::Taps { seen_version, changes } => {
                 changes.iter().for_each(|&(tap, change)| self.change_tap(tap, *seen_version, change))
             }
+            Command::Marked { minutes } => self.abandoned_minutes.retain(|minute| !minutes.contains(minute)),
             Command::Admin(command) => self.administer(command),
             Command::Stop(failures) => failures.iter().for_each(|failure| self.stop_shard(failure)),
         }

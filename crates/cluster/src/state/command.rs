@@ -51,6 +51,11 @@ pub enum Command {
         commit: Commit,
         whole: BTreeSet<ShardId>,
     },
+    /// The sink has the marks of these abandoned minutes. A minute has one mark however often it is abandoned, so a late
+    /// copy of this does no harm.
+    Marked {
+        minutes: BTreeSet<u64>,
+    },
 }
 
 impl Command {

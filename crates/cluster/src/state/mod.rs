@@ -19,7 +19,7 @@ pub(crate) mod tests;
 mod v1;
 mod v2;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use admin_log::AdminLog;
@@ -56,6 +56,8 @@ pub struct ClusterState {
     pub gaps_us: BTreeMap<TapId, u64>,
     pub admin_log: Arc<AdminLog>,
     pub stopped: BTreeMap<ShardId, Stop>,
+    /// The minutes of which an operator has given up traffic, until the sink says so too.
+    pub abandoned_minutes: BTreeSet<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -117,6 +119,7 @@ impl ClusterState {
             gaps_us: BTreeMap::new(),
             admin_log: Arc::default(),
             stopped: BTreeMap::new(),
+            abandoned_minutes: BTreeSet::new(),
         };
         nodes.into_iter().for_each(|spec| cluster.add_node(spec));
         cluster.add_taps(taps);

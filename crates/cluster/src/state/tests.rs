@@ -270,3 +270,19 @@ fn a_recording_waits_for_the_rest_of_its_predecessor_only_while_that_has_an_agen
         );
     }
 }
+
+#[test]
+fn the_last_minutes_of_an_abandoned_shard_stay_until_they_are_marked() {
+    let mut cluster = ClusterState::sample(&[125 * SECOND, 305 * SECOND]);
+    let commit = crosstap_protocol::ids::CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
+    for (shard, open_connections) in [(ShardId(0), 1), (ShardId(1), 0)] {
+        let id = ObjectId { commit, content: crosstap_protocol::ids::Content::Delta(shard) };
+        let object = ObjectRef { id, len: 0, checksum: 0, holders: Default::default() };
+        cluster.shard_mut(shard).chain.push(Delta { object, position_us: 0, open_connections });
+    }
+    cluster
+        .administer_now(Admin::Abandon { shards: vec![(ShardId(0), 0), (ShardId(1), 0)], files: Vec::new() });
+    assert_eq!(cluster.abandoned_minutes, [1, 2].into());
+    cluster.apply(&Command::Marked { minutes: [1, 7].into() });
+    assert_eq!(cluster.abandoned_minutes, [2].into());
+}

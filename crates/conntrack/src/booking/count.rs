@@ -5,7 +5,7 @@
 //! no range of minutes holds the one without the other. So is a connection that has shown only one direction, if a wait
 //! for a tap has it counted before its time.
 
-use crosstap_record::{Booking, Handshake, Opening, Outcome, PartialScope, Path, Record};
+use crosstap_record::{Booking, Direction, Ending, Handshake, Opening, Outcome, PartialScope, Path, Record};
 use crosstap_tcp::Connection;
 
 use super::MINUTE_US;
@@ -16,6 +16,8 @@ use crate::table::entry::{Counted, Tracked};
 /// Only a connection from version 1's state is older than this when it is counted. It counts in the present, or
 /// every commit after the upgrade would write into days of minutes.
 const OLDEST_US: u64 = 2 * MINUTE_US;
+
+const UNSCALED_WINDOW_BYTES: u32 = u16::MAX as u32;
 
 /// Whether a count may yet be replaced. It `is_early` until the connection has a packet past its line.
 #[inline]
@@ -37,6 +39,8 @@ pub(super) fn first(
     if counted != Counted::Finally {
         // What may be replaced has no times, so none need be kept.
         opening = opening.map(|opening| Opening::untimed(opening.handshake, opening.path));
+    } else if (record.handshake, record.path) == (Handshake::Midstream, Path::OneWay) {
+        opening = opening.map(|opening| Opening { may_be_two_way: may_be_two_way(record), ..opening });
     }
     let time_us = first_time_us(record);
     match traffic.filter(|traffic| traffic.time_us / MINUTE_US == time_us / MINUTE_US) {
@@ -44,6 +48,20 @@ pub(super) fn first(
         None => out.book(&Booking { time_us, scope, counted: opening, ..Booking::blank(record) }),
     }
     counted
+}
+
+/// Whether the unseen side of a `one_way` record may merely have been silent, and can yet speak. Picked up midway, a
+/// connection acknowledges what that side sent before the taps looked. It has sent since if the acknowledgements moved, or
+/// if it let more than a window of data through.
+#[cold]
+fn may_be_two_way(record: &Record) -> bool {
+    let is_still = |side: &Direction| {
+        let most = if side.taps.is_empty() { 0 } else { UNSCALED_WINDOW_BYTES };
+        side.first_seq.zip(side.last_seq).is_none_or(|(first, last)| last.wrapping_sub(first) <= most)
+    };
+    !matches!(record.ending, Ending::Reset | Ending::EndOfFeed)
+        && is_still(&record.c2s)
+        && is_still(&record.s2c)
 }
 
 /// Replaces the count of an attempt, if `record` shows more. `counted` is the entry's state, and `whole` the scope of

@@ -21,7 +21,8 @@ pub struct Absence {
     pub retired: bool,
     /// It made records of version 1 partial. That release did not note when a gap was.
     pub has_untimed_gap: bool,
-    /// It was also missing for all of so many minutes just before this one, whose files do not say so.
+    /// It was also missing for all of so many minutes just before this one, and perhaps for more. Those need have
+    /// no file.
     pub earlier_minutes: u64,
 }
 
@@ -46,29 +47,48 @@ impl Merge for Absence {
     }
 }
 
-/// The gaps that one worker has passed, by minute and tap.
+/// The gaps that one worker has passed.
 #[derive(Default)]
-pub struct Gaps(BTreeMap<u64, BTreeMap<TapId, Absence>>);
+pub struct Gaps {
+    /// Since the last cut, by minute and tap.
+    minutes: BTreeMap<u64, BTreeMap<TapId, Absence>>,
+    /// Each tap's latest gap, which comes in many pieces. With its start in every minute, a report need not read them all.
+    latest_us: BTreeMap<TapId, Range<u64>>,
+}
 
 impl Gaps {
     pub fn note(&mut self, tap: TapId, gap_us: Range<u64>) {
         let last_minutes_us =
             (gap_us.end.div_ceil(MINUTE_US)).saturating_sub(Absence::LAST_MINUTES) * MINUTE_US;
-        let (mut from_us, mut earlier_minutes) = (gap_us.start, 0);
+        let since_us = self.join(tap, &gap_us);
+        let mut from_us = gap_us.start;
         while from_us < gap_us.end {
             let (minute, start_us) = (minute_of(from_us), from_us - from_us % MINUTE_US);
             let to_us = gap_us.end.min(start_us.saturating_add(MINUTE_US));
             let (first, end) = ((from_us - start_us) / SECOND_US, (to_us - start_us).div_ceil(SECOND_US));
+            let earlier_minutes = start_us.saturating_sub(since_us) / MINUTE_US;
             let absence =
                 Absence { missing_seconds: (1 << end) - (1 << first), earlier_minutes, ..Absence::default() };
-            self.0.entry(minute).or_default().entry(tap).or_default().merge(&absence);
+            self.minutes.entry(minute).or_default().entry(tap).or_default().merge(&absence);
             from_us = to_us.max(last_minutes_us);
-            earlier_minutes = (from_us - to_us) / MINUTE_US;
         }
     }
 
-    /// A summary file for each minute.
-    pub fn encode(self, labels: &Labels) -> Vec<(u64, Vec<u8>)> {
+    /// Returns the start of the gap that `piece_us` is a part of, as far as this worker has seen it.
+    fn join(&mut self, tap: TapId, piece_us: &Range<u64>) -> u64 {
+        let latest_us = self.latest_us.entry(tap).or_insert(piece_us.clone());
+        if piece_us.end < latest_us.start {
+            return piece_us.start;
+        }
+        *latest_us = match piece_us.start <= latest_us.end {
+            true => latest_us.start.min(piece_us.start)..latest_us.end.max(piece_us.end),
+            false => piece_us.clone(),
+        };
+        latest_us.start
+    }
+
+    /// Takes a summary file for each minute.
+    pub fn cut(&mut self, labels: &Labels) -> Vec<(u64, Vec<u8>)> {
         let encode = |(minute, taps): (u64, BTreeMap<TapId, Absence>)| {
             let mut tables = Tables::default();
             for (tap, absence) in taps {
@@ -76,7 +96,7 @@ impl Gaps {
             }
             (minute, file::encode_labelled(&tables, labels))
         };
-        self.0.into_iter().map(encode).collect()
+        std::mem::take(&mut self.minutes).into_iter().map(encode).collect()
     }
 }
 
@@ -90,7 +110,7 @@ mod tests {
         gaps.note(3, 58 * SECOND_US + 1..122 * SECOND_US);
         gaps.note(3, 125 * SECOND_US..125 * SECOND_US + 1);
         let seconds: Vec<_> =
-            gaps.0.iter().map(|(&minute, taps)| (minute, taps[&3].missing_seconds)).collect();
+            gaps.minutes.iter().map(|(&minute, taps)| (minute, taps[&3].missing_seconds)).collect();
         assert_eq!(seconds, [(0, 0b11 << 58), (1, (1 << 60) - 1), (2, 0b10_0011)]);
     }
 
@@ -98,7 +118,7 @@ mod tests {
     fn a_gap_of_years_takes_an_hour_of_rows() {
         let mut gaps = Gaps::default();
         gaps.note(0, 0..1_800_000_030 * SECOND_US);
-        let unwritten: u64 = gaps.0.values().map(|taps| taps[&0].earlier_minutes).sum();
-        assert_eq!((gaps.0.len(), unwritten), (62, 30_000_001 - 62));
+        assert_eq!(gaps.minutes.len(), 62);
+        assert!(gaps.minutes.iter().all(|(&minute, taps)| taps[&0].earlier_minutes == minute));
     }
 }

@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
-    Aggregate, HealthSample, Key, Merge, NO_NAME, NameId, Names, SCOPES, Scope, Summary, Table, Tables,
-    Wanted,
+    Aggregate, Count, FeedDrops, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names, SCOPES, Scope,
+    Segments, Summary, Table, Tables, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
@@ -33,25 +33,59 @@ struct FileBody<'a> {
     absences: &'a [u8],
     /// Version 2 has one more table after it, which is not read.
     servers: &'a [u8],
+    /// It follows the others since version 4.
+    #[serde(skip)]
+    drops: &'a [u8],
     /// Says how to read the rows.
     #[serde(skip)]
     version: u8,
 }
 
-/// How a tap's feed is doing. The last three are running totals, which may start again from zero.
-/// So what is not known must be `None`: a zero would pass for a new start.
+/// A row that version 4 stores as version 3 did, with more after it.
+pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
+    type More: Serialize + DeserializeOwned;
+
+    fn more(&self) -> Self::More;
+
+    /// `None` for a row of an earlier version.
+    fn with(self, more: Option<Self::More>) -> Self;
+}
+
+impl Extended for Aggregate {
+    type More = Count;
+
+    fn more(&self) -> Count {
+        self.may_be_two_way
+    }
+
+    fn with(self, more: Option<Count>) -> Aggregate {
+        Aggregate { may_be_two_way: more.unwrap_or_default(), ..self }
+    }
+}
+
+impl Extended for LinkStats {
+    type More = Segments;
+
+    fn more(&self) -> Segments {
+        self.segments
+    }
+
+    fn with(self, more: Option<Segments>) -> LinkStats {
+        let packets =
+            Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
+        LinkStats { segments: more.unwrap_or(packets), ..self }
+    }
+}
+
+/// How a tap's feed is doing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TapHealth {
     pub tap: String,
     pub site: String,
     /// How far the tap's watermark is behind the other taps'.
     pub lag_us: Option<u64>,
-    /// Capture time for which the cluster lacks some of the tap's packets.
+    /// The cluster's running total of capture time for which it lacks some of the tap's packets.
     pub gap_us: u64,
-    /// Packets that reached the cluster too late.
-    pub refused: Option<u64>,
-    /// Packets lost at the tap, in its capture ring or its buffer.
-    pub dropped: Option<u64>,
     /// What its agent takes off the timestamps of its captures.
     pub clock_correction_us: i64,
     /// A retired tap has no sample.
@@ -76,7 +110,7 @@ impl HealthSample {
 pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
     let mut summary = Summary::default();
     for health in taps {
-        let &TapHealth { lag_us, gap_us, refused, dropped, clock_correction_us, .. } = health;
+        let &TapHealth { lag_us, gap_us, clock_correction_us, .. } = health;
         let tap = summary.names.id(&health.tap);
         summary.sites.insert(tap, summary.names.id(&health.site));
         if health.retired {
@@ -87,13 +121,26 @@ pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
         summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
             time_us,
             gap_us,
-            refused,
-            dropped,
             lag_us,
+            ..HealthSample::default()
         });
     }
-    let path = summary_path(layout::minute_of(time_us), &format!("{name}.health"));
-    ExportFile { bytes: summary.encode(&[&path]).into(), path }
+    summary.health_file(name, layout::minute_of(time_us))
+}
+
+/// A summary file with what taps lost in a minute. `name` is unique to the call.
+pub fn drops_file<'a>(
+    name: &str,
+    minute: u64,
+    taps: impl IntoIterator<Item = (&'a TapHealth, &'a FeedDrops)>,
+) -> ExportFile {
+    let mut summary = Summary::default();
+    for (health, drops) in taps {
+        let tap = summary.names.id(&health.tap);
+        summary.sites.insert(tap, summary.names.id(&health.site));
+        *summary.tables.drops.row((tap, NO_NAME)) = drops.clone();
+    }
+    summary.health_file(name, minute)
 }
 
 pub fn summary_path(minute: u64, name: &str) -> String {
@@ -135,6 +182,12 @@ pub fn covers(file: &[u8], minute: u64) -> Result<Vec<&str>, FormatError> {
 }
 
 impl Summary {
+    /// As a file that stands for no records.
+    pub fn health_file(&self, name: &str, minute: u64) -> ExportFile {
+        let path = summary_path(minute, &format!("{name}.health"));
+        ExportFile { bytes: self.encode(&[&path]).into(), path }
+    }
+
     pub fn encode(&self, covers: &[&str]) -> Vec<u8> {
         encode(
             &self.tables,
@@ -159,8 +212,8 @@ impl Summary {
             self.clock_corrections_us.insert(own_key((place, 0), &ids)?.0, correction_us);
         }
         let add_aggregates = |table: &mut Table<Aggregate>, rows| match contents.version {
-            1 => add_rows_from::<AggregateV1, _>(table, rows, &ids),
-            _ => add_rows(table, rows, &ids),
+            1 => add_rows_as(table, rows, &ids, <AggregateV1>::into),
+            version => add_extended_rows(table, rows, &ids, version),
         };
         for (scope, (table, rows)) in self.tables.aggregates.iter_mut().zip(contents.aggregates).enumerate() {
             if wanted.scope.is_none_or(|wanted| wanted as usize == scope) || scope == Scope::Tap as usize {
@@ -168,17 +221,19 @@ impl Summary {
             }
         }
         if wanted.links {
+            let (table, rows) = (&mut self.tables.links, contents.links);
             match contents.version {
-                1 => add_rows_from::<LinkStatsV1, _>(&mut self.tables.links, contents.links, &ids)?,
-                2 => add_rows_from::<LinkStatsV2, _>(&mut self.tables.links, contents.links, &ids)?,
-                _ => add_rows(&mut self.tables.links, contents.links, &ids)?,
+                1 => add_rows_as(table, rows, &ids, <LinkStatsV1>::into)?,
+                2 => add_rows_as(table, rows, &ids, |old: LinkStatsV2| LinkStats::from(old).with(None))?,
+                version => add_extended_rows(table, rows, &ids, version)?,
             }
         }
         add_rows(&mut self.tables.health, contents.health, &ids)?;
+        add_rows(&mut self.tables.drops, contents.drops, &ids)?;
         if contents.version > 2 {
             add_rows(&mut self.tables.absences, contents.absences, &ids)?;
         } else {
-            add_rows_from::<(u64, bool), _>(&mut self.tables.absences, contents.absences, &ids)?;
+            add_rows_as(&mut self.tables.absences, contents.absences, &ids, <(u64, bool)>::into)?;
             // Once merged, the records that a gap of version 1 made partial cannot be told from later ones.
             let mut taps = Table::default();
             add_aggregates(&mut taps, contents.aggregates[Scope::Tap as usize])?;
@@ -208,9 +263,11 @@ fn encode(
     covers: &[&str],
 ) -> Vec<u8> {
     let mut used = UsedNames { places: vec![0; names.list.len()], ids: Vec::new() };
-    let aggregates = tables.aggregates.each_ref().map(|table| encode_rows(table, &mut used));
-    let (links, health) = (encode_rows(&tables.links, &mut used), encode_rows(&tables.health, &mut used));
-    let absences = encode_rows(&tables.absences, &mut used);
+    let aggregates = tables.aggregates.each_ref().map(|table| encode_rows(table, &mut used, Extended::more));
+    let links = encode_rows(&tables.links, &mut used, Extended::more);
+    let health = encode_rows(&tables.health, &mut used, |_| ());
+    let absences = encode_rows(&tables.absences, &mut used, |_| ());
+    let drops = encode_rows(&tables.drops, &mut used, |_| ());
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
@@ -225,6 +282,7 @@ fn encode(
         health: &health,
         absences: &absences,
         servers: &tables.servers.encode().expect(PLAIN_DATA),
+        drops: &drops,
         version: VERSION,
     };
     contents.encode()
@@ -232,7 +290,8 @@ fn encode(
 
 impl FileBody<'_> {
     fn encode(&self) -> Vec<u8> {
-        let mut file = postcard::to_extend(self, [MAGIC, &[VERSION]].concat()).expect(PLAIN_DATA);
+        let mut file =
+            postcard::to_extend(&(self, self.drops), [MAGIC, &[VERSION]].concat()).expect(PLAIN_DATA);
         file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
         file.shrink_to_fit();
         file
@@ -261,9 +320,15 @@ impl UsedNames {
     }
 }
 
-fn encode_rows<V: Serialize>(table: &Table<V>, used: &mut UsedNames) -> Vec<u8> {
-    let append =
-        |out, (key, row): &(Key, V)| postcard::to_extend(&(used.key(*key), row), out).expect(PLAIN_DATA);
+/// `more` gives what follows each row.
+fn encode_rows<V: Serialize, M: Serialize>(
+    table: &Table<V>,
+    used: &mut UsedNames,
+    more: impl Fn(&V) -> M,
+) -> Vec<u8> {
+    let append = |out, (key, row): &(Key, V)| {
+        postcard::to_extend(&(used.key(*key), row, more(row)), out).expect(PLAIN_DATA)
+    };
     table.rows.iter().fold(Vec::new(), append)
 }
 
@@ -274,7 +339,11 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
         Some([1..=VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
             Err(FormatError::damaged("its checksum is wrong"))
         }
-        Some(&[version @ 2..=VERSION, ref contents @ ..]) => {
+        Some([VERSION, contents @ ..]) => {
+            let (body, drops) = postcard::from_bytes(contents).map_err(FormatError::damaged)?;
+            Ok(FileBody { drops, version: VERSION, ..body })
+        }
+        Some(&[version @ (2 | 3), ref contents @ ..]) => {
             Ok(FileBody { version, ..postcard::from_bytes(contents).map_err(FormatError::damaged)? })
         }
         Some([1, contents @ ..]) => {
@@ -290,6 +359,7 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 clock_corrections_us: Vec::new(),
                 absences: &[],
                 servers: &[],
+                drops: &[],
                 version: 1,
             })
         }
@@ -302,18 +372,31 @@ fn add_rows<V>(table: &mut Table<V>, rows: &[u8], ids: &[NameId]) -> Result<(), 
 where
     V: Merge + DeserializeOwned,
 {
-    add_rows_from::<V, V>(table, rows, ids)
+    add_rows_as(table, rows, ids, std::convert::identity)
+}
+
+fn add_extended_rows<V: Extended>(
+    table: &mut Table<V>,
+    rows: &[u8],
+    ids: &[NameId],
+    version: u8,
+) -> Result<(), FormatError> {
+    match version {
+        4.. => add_rows_as(table, rows, ids, |(row, more): (V, _)| row.with(Some(more))),
+        _ => add_rows_as(table, rows, ids, |row: V| row.with(None)),
+    }
 }
 
 /// For rows that are stored as `S`.
-fn add_rows_from<S, V>(table: &mut Table<V>, mut rows: &[u8], ids: &[NameId]) -> Result<(), FormatError>
-where
-    S: Into<V> + DeserializeOwned,
-    V: Merge,
-{
+fn add_rows_as<S: DeserializeOwned, V: Merge>(
+    table: &mut Table<V>,
+    mut rows: &[u8],
+    ids: &[NameId],
+    convert: impl Fn(S) -> V,
+) -> Result<(), FormatError> {
     while !rows.is_empty() {
         let ((key, row), rest) = postcard::take_from_bytes::<(Key, S)>(rows).map_err(FormatError::damaged)?;
-        table.row(own_key(key, ids)?).merge(&row.into());
+        table.row(own_key(key, ids)?).merge(&convert(row));
         rows = rest;
     }
     Ok(())

@@ -47,10 +47,26 @@ pub struct LinkStats {
     pub stops: BTreeMap<u8, Stops>,
     /// By booking period: the directions that went on without the downstream tap.
     pub bypassed: [u32; (MINUTE_US / BOOKING_PERIOD_US) as usize],
+    /// It is stored [after the row](super::file::Extended).
+    #[serde(skip)]
+    pub segments: Segments,
+}
+
+/// Of the packets that entered a link, those whose loss would show: they have data or a FIN.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Segments {
+    pub all: Count,
+    /// As [`LinkStats::guessed_packets`].
+    pub guessed: Count,
+    /// Some are from before version 4, which did not count them. All its packets stand in, bare ACKs too.
+    pub has_acks: bool,
 }
 
 impl Merge for LinkStats {
     fn merge(&mut self, other: &LinkStats) {
+        self.segments.all.merge(&other.segments.all);
+        self.segments.guessed.merge(&other.segments.guessed);
+        self.segments.has_acks |= other.segments.has_acks;
         self.packets.merge(&other.packets);
         self.guessed_packets.merge(&other.guessed_packets);
         self.left_out_packets.merge(&other.left_out_packets);
@@ -151,6 +167,8 @@ impl LinkStats {
     fn add_traffic(&mut self, passage: &Passage, booking: &LinkBooking) {
         self.packets.add(passage.packets.cast_signed());
         self.guessed_packets.add(if passage.is_guessed { passage.packets.cast_signed() } else { 0 });
+        self.segments.all.add(passage.segments.cast_signed());
+        self.segments.guessed.add(if passage.is_guessed { passage.segments.cast_signed() } else { 0 });
         if let Some(delay_us) = passage.delay_us {
             self.delay_us.merge(&Mean { terms: Count(1), sum: Count(delay_us.into()) });
             widen(&mut self.delay_extremes_us, Some((delay_us, delay_us)));

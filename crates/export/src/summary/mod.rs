@@ -4,6 +4,7 @@
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
 mod absence;
+mod drops;
 mod file;
 mod links;
 mod rows;
@@ -18,8 +19,9 @@ use std::sync::Arc;
 
 pub use absence::Absence;
 pub(crate) use absence::Gaps;
-pub use file::{TapHealth, commit_file, covers, health_file, summary_path};
-pub use links::{LinkStats, Stops};
+pub use drops::{Drops, FeedDrops};
+pub use file::{TapHealth, commit_file, covers, drops_file, health_file, summary_path};
+pub use links::{LinkStats, Segments, Stops};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
 pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
@@ -72,6 +74,8 @@ pub struct Summary {
     pub tables: Tables,
     /// The files that it should hold and does not.
     pub problems: Vec<Problem>,
+    /// An operator has given up some of its traffic, and nobody knows how much.
+    pub is_abandoned: bool,
 }
 
 #[derive(Default)]
@@ -84,6 +88,8 @@ pub struct Tables {
     /// By tap. It means something only within one minute.
     pub absences: Table<Absence>,
     pub servers: Servers,
+    /// By tap. It means something only within one minute.
+    pub drops: Table<FeedDrops>,
 }
 
 impl Tables {
@@ -111,9 +117,11 @@ impl Summary {
             table.merge(other, own);
         }
         self.problems.extend_from_slice(&other.problems);
+        self.is_abandoned |= other.is_abandoned;
         self.tables.links.merge(&other.tables.links, own);
         self.tables.health.merge(&other.tables.health, own);
         self.tables.absences.merge(&other.tables.absences, own);
+        self.tables.drops.merge(&other.tables.drops, own);
         self.tables.servers.merge(&other.tables.servers);
     }
 }
@@ -134,8 +142,9 @@ impl<V: Merge> Table<V> {
         self.indexes.get(&key).map(|&index| &self.rows[index as usize].1)
     }
 
+    /// It is added if need be.
     #[inline]
-    fn row(&mut self, key: Key) -> &mut V {
+    pub fn row(&mut self, key: Key) -> &mut V {
         let index = *self.indexes.entry(key).or_insert_with(|| {
             self.rows.push((key, V::default()));
             self.rows.len() as u32 - 1
@@ -163,7 +172,7 @@ pub struct Names {
 }
 
 impl Names {
-    pub(crate) fn id(&mut self, name: &str) -> NameId {
+    pub fn id(&mut self, name: &str) -> NameId {
         self.find(name).unwrap_or_else(|| {
             let (name, id) = (Arc::<str>::from(name), self.list.len() as NameId);
             self.list.push(name.clone());

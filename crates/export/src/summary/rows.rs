@@ -94,6 +94,10 @@ pub struct Aggregate {
     /// Whether any of it is from version 1, which booked whole records in their last minutes, left out every
     /// partial one, and had handshake retries among the retransmissions.
     pub has_version_1: bool,
+    /// The `one_way` connections that are not in `undetermined`, and [may be two-way](Opening::may_be_two_way). It is
+    /// stored [after the row](super::file::Extended), and not for servers.
+    #[serde(skip)]
+    pub may_be_two_way: Count,
 }
 
 /// Of the connections in `handshakes` and `paths`, those whose packets a missing tap may have hidden.
@@ -174,6 +178,9 @@ impl Aggregate {
                 self.undetermined.count(opening, sign);
             }
         }
+        if opening.may_be_two_way && scope != Some(PartialScope::OtherTaps) {
+            self.may_be_two_way.add(sign);
+        }
         self.handshakes[opening.handshake as usize].add(sign);
         self.paths[opening.path as usize].add(sign);
         self.handshake_rtt_us.add(opening.handshake_rtt_us, sign);
@@ -197,6 +204,7 @@ impl Merge for Aggregate {
         self.rtt_min_us = least(self.rtt_min_us, other.rtt_min_us);
         self.rtt_max_us = self.rtt_max_us.max(other.rtt_max_us);
         self.has_version_1 |= other.has_version_1;
+        self.may_be_two_way.merge(&other.may_be_two_way);
     }
 }
 
@@ -313,6 +321,7 @@ impl Merge for TrafficSums {
 pub struct HealthSample {
     pub time_us: u64,
     pub gap_us: u64,
+    /// These two are the agent's running totals. Since version 4 they are `None`, and [`super::Drops`] are stored.
     pub refused: Option<u64>,
     pub dropped: Option<u64>,
     pub lag_us: Option<u64>,

@@ -3,7 +3,7 @@
 use crosstap_timing::{BOOKING_PERIOD_US, SECOND};
 use serde::Deserialize;
 
-use super::{Count, LinkStats, Mean, Stops};
+use super::{Count, LinkStats, Mean, Segments, Stops};
 
 #[derive(Deserialize)]
 pub(super) struct LinkStatsV2 {
@@ -35,6 +35,7 @@ impl From<LinkStatsV2> for LinkStats {
             old.bypassed_seconds.checked_ilog2().map(|second| u64::from(second) * SECOND / BOOKING_PERIOD_US);
         LinkStats {
             packets: old.packets,
+            segments: Segments::default(),
             guessed_packets: Count(0),
             left_out_packets: Count(0),
             lost: old.lost,

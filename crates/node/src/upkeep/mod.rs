@@ -1,17 +1,21 @@
 //! What the leader does for the sink's readers.
 
+mod abandoned;
+mod drops;
 mod samples;
 
 use std::time::Duration;
 
-use crosstap_cluster::node::Node;
+use crosstap_consensus::Consensus;
 use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_sink::{Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
+use drops::UnwrittenDrops;
 use samples::Sample;
 
 use crate::handle::Handle;
+use crate::replica::Replica;
 use crate::sink::NodeSink;
 
 const UPKEEP_INTERVAL: Duration = Duration::from_micros(TapHealth::INTERVAL_US);
@@ -20,11 +24,12 @@ const UPKEEP_INTERVAL: Duration = Duration::from_micros(TapHealth::INTERVAL_US);
 ///
 /// A roll-up allocates for each of thousands of files. The allocator keeps what is freed for the thread that allocated
 /// it, so on a shared pool every thread would come to hold a roll-up's worth. Hence two threads of its own.
-pub fn spawn(sink: NodeSink, node: Handle) -> std::io::Result<impl Drop> {
+pub fn spawn(sink: NodeSink, node: Handle, consensus: Consensus<Replica>) -> std::io::Result<impl Drop> {
     let runtime =
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build()?;
     let (running, stopped) = tokio::sync::oneshot::channel::<()>();
     std::thread::Builder::new().name("upkeep".into()).spawn(move || {
+        runtime.spawn(abandoned::mark_minutes(sink.clone(), node.clone(), consensus));
         runtime.spawn(keep_up(sink, node));
         _ = runtime.block_on(stopped);
         runtime.shutdown_background();
@@ -40,6 +45,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
         (node.status().await.is_some_and(|status| status.committed_us == 0), None);
     let (mut recording, mut rolling_up) =
         (RepeatedTask::new("record the taps' health"), RepeatedTask::new("roll up summaries"));
+    let (mut drops, mut counting) = (UnwrittenDrops::default(), RepeatedTask::new("record the taps' drops"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         let Some(status) = node.status().await.filter(|status| status.committed_us > 0) else {
@@ -49,16 +55,19 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             (is_beginning, recorded) = (false, None);
             continue;
         }
+        let sample = Sample::before(status.committed_us, health(&status));
+        let minute = layout::minute_of(sample.time_us);
+        let Some(known) = node.ask(move |node| node.losses().drops(minute)).await else { continue };
+        drops.note(known);
         if !shared.may_publish() {
             continue;
         }
-        let Some(losses) = node.ask(Node::losses).await else { continue };
-        let sample = Sample::before(status.committed_us, health(&status)).with_losses(losses);
         if recording
             .note(record(sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
             .is_some()
         {
-            (is_beginning, recorded) = (false, Some(sample.written_after(recorded)));
+            counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
+            (is_beginning, recorded) = (false, Some(sample));
         }
         rolling_up.note(roll_up_before(sink, layout::minute_of(status.committed_us) + 1).await);
         off_thread(return_spare_memory).await;
@@ -78,12 +87,30 @@ async fn record(
         let first_minute = first_unkept_minute(sink, layout::minute_of(sample.time_us)).await?;
         samples.insert(0, sample.beginning(first_minute));
     }
-    for Sample { time_us, taps, .. } in samples {
-        // The time can stand still, and no file may replace one that is in a roll-up.
-        let file = health_file(&format!("{node}-{:x}-{time_us}", rand::random::<u32>()), time_us, &taps);
+    for Sample { time_us, taps } in samples {
+        let file = health_file(&file_name(node, time_us), time_us, &taps);
         sink.put(&file.path, file.bytes).await?;
     }
     Ok(())
+}
+
+async fn record_drops(
+    sink: &Sink,
+    node: &str,
+    sample: &Sample,
+    drops: &mut UnwrittenDrops,
+) -> Result<(), SinkError> {
+    let (name, present) = (file_name(node, sample.time_us), layout::minute_of(sample.time_us));
+    while let Some((minute, file)) = drops.next(&name, present, &sample.taps) {
+        sink.put(&file.path, file.bytes).await?;
+        drops.note_written(minute);
+    }
+    Ok(())
+}
+
+/// The time can stand still, and no file may replace one that is in a roll-up.
+fn file_name(node: &str, time_us: u64) -> String {
+    format!("{node}-{:x}-{time_us}", rand::random::<u32>())
 }
 
 /// Work that is repeated. The log says when it starts to fail and when it works again.
@@ -107,7 +134,6 @@ impl RepeatedTask {
     }
 }
 
-/// All but the refusals and drops, which depend on the sample's minute.
 fn health(status: &Status) -> Vec<TapHealth> {
     let taps = status.taps.iter().map(|tap| {
         let counters = tap.books.as_ref();
@@ -116,8 +142,6 @@ fn health(status: &Status) -> Vec<TapHealth> {
             site: tap.site.clone(),
             lag_us: tap.lag_us,
             gap_us: tap.gap_us,
-            refused: None,
-            dropped: None,
             clock_correction_us: counters.map_or(0, |counters| counters.clock_correction_us),
             retired: tap.state == TapState::Retired,
         }
@@ -133,35 +157,35 @@ mod tests {
     use super::*;
 
     /// A cluster's first sample, which lies `second`s into `minute`.
-    async fn begin(sink: &Sink, minute: u64, second: u64, dropped: u64) {
-        let tap = TapHealth { tap: "t".into(), dropped: Some(dropped), ..TapHealth::default() };
+    async fn begin(sink: &Sink, minute: u64, second: u64, gap_us: u64) {
+        let tap = TapHealth { tap: "t".into(), gap_us, ..TapHealth::default() };
         let sample = Sample::before(minute * MINUTE_US + second * 1_000_000, vec![tap]);
         record(sink, "n", &sample, None, true).await.unwrap();
     }
 
-    /// The totals of drops in a minute, in the order of time.
-    async fn drops(sink: &Sink, minute: u64) -> Vec<u64> {
+    /// The totals of gaps in a minute, in the order of time.
+    async fn gaps(sink: &Sink, minute: u64) -> Vec<u64> {
         let summary = crosstap_sink::read_minute(sink, minute, Wanted::ALL).await.unwrap();
         let mut samples: Vec<_> =
             summary.tables.health.rows().iter().flat_map(|(_, own)| own.clone()).collect();
         samples.sort_unstable();
-        samples.iter().filter_map(|sample| sample.dropped).collect()
+        samples.iter().map(|sample| sample.gap_us).collect()
     }
 
     #[tokio::test]
     async fn a_new_clusters_totals_begin_after_those_of_an_earlier_one_in_its_sink() {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-        let old = [TapHealth { tap: "t".into(), dropped: Some(1437), ..TapHealth::default() }];
+        let old = [TapHealth { tap: "t".into(), gap_us: 1437, ..TapHealth::default() }];
         let file = health_file("old", 10 * MINUTE_US + 5, &old);
         sink.put(&file.path, file.bytes).await.unwrap();
         let traffic = health_file("new", 14 * MINUTE_US, &[]);
         sink.put(&traffic.path.replace(".health", ""), traffic.bytes).await.unwrap();
 
         begin(&sink, 15, 20, 7).await;
-        assert_eq!(drops(&sink, 10).await, [1437]);
-        assert_eq!((drops(&sink, 14).await, drops(&sink, 15).await), (vec![0], vec![7]));
+        assert_eq!(gaps(&sink, 10).await, [1437]);
+        assert_eq!((gaps(&sink, 14).await, gaps(&sink, 15).await), (vec![0], vec![7]));
         begin(&sink, 15, 50, 9).await;
-        assert_eq!(drops(&sink, 15).await, [7, 0, 9], "a third cluster, within the minute");
+        assert_eq!(gaps(&sink, 15).await, [7, 0, 9], "a third cluster, within the minute");
     }
 }

@@ -1,6 +1,6 @@
 //! What reports say while a tap is missing or retired.
 
-use crosstap_export::layout::{SUMMARIES, minute_folder, minute_of};
+use crosstap_export::layout::{MINUTE_US, SUMMARIES, abandoned_path, minute_folder, minute_of};
 use crosstap_export::summary::{Wanted, summary_path};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Direction, Handshake, PartialReason, Path, Record};
@@ -298,10 +298,10 @@ async fn a_gap_of_hours_without_any_traffic_is_whole_in_every_range() {
     fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
     for (from, to, expected) in [
         ("00:00", "09:00", &["02:59:30 06:00:05", "02:59:40 05:10:00"][..]),
-        ("03:30", "04:00", &["03:30:00 04:00:00"; 2]),
-        ("03:30", "04:30", &["03:30:00 04:30:00"; 2]),
+        ("03:30", "04:00", &["02:59:30 04:00:00", "02:59:40 04:00:00"]),
+        ("03:30", "04:30", &["02:59:30 04:30:00", "02:59:40 04:30:00"]),
         ("02:00", "03:00", &["02:59:30 03:00:00", "02:59:40 03:00:00"]),
-        ("04:00", "07:00", &["04:00:00 06:00:05", "04:00:00 05:10:00"]),
+        ("04:00", "07:00", &["02:59:30 06:00:05", "02:59:40 05:10:00"]),
         ("01:00", "02:00", &[]),
     ] {
         let line = format!("--from 2027-01-15T{from} --to 2027-01-15T{to}");
@@ -312,5 +312,111 @@ async fn a_gap_of_hours_without_any_traffic_is_whole_in_every_range() {
         spells.sort();
         expected.sort_unstable();
         assert_eq!(spells, expected, "{line}");
+    }
+}
+
+#[tokio::test]
+async fn a_gap_is_given_from_its_own_start_and_not_from_that_of_the_range() {
+    // One worker passes the whole gap. Or each minute has its own, and so says nothing of earlier ones, as in version 3.
+    for has_one_worker in [true, false] {
+        let fixture = Fixture::empty();
+        let mut exporter = Exporter::new(fixture.labels.clone());
+        exporter.note_gap(MISSING, at("07:59:10")..at("07:59:20"));
+        for start_us in (at("07:59")..at("09:00")).step_by(MINUTE_US as usize) {
+            exporter.note_gap(MISSING, start_us.max(at("07:59:42"))..start_us + MINUTE_US);
+            fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+            if !has_one_worker {
+                exporter = Exporter::new(fixture.labels.clone());
+            }
+        }
+        for (from, is_traced) in [("08:00", true), ("08:20", true), ("08:58", has_one_worker)] {
+            let line = format!("--from 2027-01-15T{from} --to 2027-01-15T08:59");
+            let since = if is_traced { "07:59:42Z and" } else { "08:28:00Z or earlier and" };
+            let table = printed(&fixture, Kind::Loss, &line, Format::Table).await;
+            assert!(table.contains(&format!("missing since 2027-01-15T{since}")), "{table}");
+            let gaps = fixture.report(Kind::Gaps, &options(&line)).await;
+            assert_eq!(column(&gaps, "from"), json!([format!("2027-01-15T{}.000000Z", &since[..8])]));
+            assert_eq!(gaps[0]["exact"], is_traced);
+            assert_eq!(fixture.report(Kind::Taps, &options(&line)).await[0]["missing_from"], gaps[0]["from"]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_retirement_before_the_range_is_not_dated_to_its_start() {
+    let fixture = Fixture::empty();
+    let retired = TapHealth { tap: "old".into(), retired: true, ..TapHealth::default() };
+    fixture.publish(&[health_file("n1-1", at("08:01:10"), &[retired])]).await;
+    let table = printed(&fixture, Kind::Asymmetry, "--from 2027-01-15T08:01", Format::Table).await;
+    assert!(table.contains("2027-01-15T08:01:00Z or earlier"), "{table}");
+}
+
+/// Each set of routes is seen once with all taps there, and once with some missing from the second second on.
+#[tokio::test]
+async fn every_rows_bounds_hold_the_share_that_all_taps_would_have_shown() {
+    type Route = (&'static [u16], &'static [u16]);
+    let in_series: &[Route] = &[(&[0, 1], &[0, 1]), (&[0], &[1]), (&[0], &[2])];
+    let apart: &[Route] = &[(&[1], &[1]), (&[1], &[1]), (&[0], &[2])];
+    let between: &[Route] = &[(&[1], &[3]), (&[3], &[1]), (&[0], &[0])];
+    for (routes, missing) in [(in_series, &[1][..]), (apart, &[1]), (between, &[1, 3])] {
+        let (whole, blind) = (Fixture::empty(), Fixture::empty());
+        let (before, after) =
+            (connection(&whole, "08:00", &[0], &[1]), |c2s, s2c| connection(&whole, "08:00:30", c2s, s2c));
+        let all = routes.iter().map(|(c2s, s2c)| after(c2s, s2c));
+        commit(&whole, "n1-0-1", &Vec::from_iter(all.chain([before.clone()]))).await;
+        let mut exporter = Exporter::new(blind.labels.clone());
+        exporter.push_whole(&before);
+        for &(c2s, s2c) in routes {
+            let [c2s, s2c] = [c2s, s2c]
+                .map(|taps| Vec::from_iter(taps.iter().copied().filter(|tap| !missing.contains(tap))));
+            if !c2s.is_empty() {
+                exporter.push_whole(&in_gap(connection(&whole, "08:00:30", &c2s, &s2c)));
+            }
+        }
+        missing.iter().for_each(|&tap| exporter.note_gap(tap, at("08:00:01")..at("08:01")));
+        blind.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+
+        let narrowed = [format!("minute --tap {}", whole.labels.tap_name(1)), "minute --site dc2".into()];
+        for by in ["total", "minute", "tap", "pair", "site", "group", &narrowed[0], &narrowed[1]] {
+            let query = options(&format!("--by {by}"));
+            let key =
+                |row: &Value| ["tap", "c2s_tap", "s2c_tap", "site", "group"].map(|name| row[name].clone());
+            let truths = whole.report(Kind::Asymmetry, &query).await;
+            for row in blind.report(Kind::Asymmetry, &query).await {
+                let Some(truth) = truths.iter().find(|truth| key(truth) == key(&row)) else { continue };
+                let bounds = row["asymmetric_min_pct"].as_f64()..=row["asymmetric_max_pct"].as_f64();
+                assert!(bounds.contains(&truth["asymmetric_pct"].as_f64()), "{by}: {row} for {truth}");
+            }
+        }
+        if routes == apart {
+            let pairs =
+                blind.report(Kind::Asymmetry, &options(&format!("--tap {}", whole.labels.tap_name(2)))).await;
+            assert_eq!(column(&pairs, "asymmetric_min_pct"), json!([100.0]), "both its taps were there");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_minute_with_abandoned_traffic_is_noted_and_has_counts_but_no_rates() {
+    let fixture = Fixture::empty();
+    commit(&fixture, "n1-0-1", &["08:00", "08:01"].map(|time| connection(&fixture, time, &[0], &[0]))).await;
+    for time in ["08:01", "08:02"] {
+        fixture.sink.put(&abandoned_path(minute_of(at(time))), Default::default()).await.unwrap();
+    }
+    crosstap_sink::roll_up(&fixture.sink).await.unwrap();
+    for (kind, rate) in [
+        (Kind::Loss, "retransmitted_pct"),
+        (Kind::Handshakes, "established_pct"),
+        (Kind::Asymmetry, "asymmetric_max_pct"),
+    ] {
+        let rows = fixture.report(kind, &options("--by minute")).await;
+        assert_eq!(column(&rows, "connections"), json!([1, 1, 0]));
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row[rate].is_null())), [false, true, true]);
+        assert_eq!(column(&fixture.report(kind, &options("")).await, rate), json!([null]));
+    }
+    for kind in [Kind::Loss, Kind::Taps, Kind::Gaps] {
+        let table = printed(&fixture, kind, "", Format::Table).await;
+        assert!(table.contains("2027-01-15 08:01 to 2027-01-15 08:02 was abandoned"), "{table}");
+        assert!(!printed(&fixture, kind, "--to 2027-01-15T08:01", Format::Table).await.contains("abandoned"));
     }
 }

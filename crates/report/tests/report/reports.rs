@@ -58,7 +58,7 @@ fn measures(kind: Kind) -> String {
                 );
                 let symmetric = format!(
                     "least({}, {})",
-                    count("path = 'symmetric'"),
+                    count("(path = 'symmetric' OR path = 'one_way' AND NOT r.partial)"),
                     count("r.partial AND path IN ('symmetric', 'asymmetric')")
                 );
                 vec![
@@ -231,7 +231,7 @@ async fn every_report_equals_duckdb_on_the_records() {
            WHERE lost > 0 GROUP BY ALL ORDER BY 3 DESC, 1, 2"));
     let actual = fixture.report(Kind::Loss, &options("--by link")).await;
     assert!(actual.is_sorted_by_key(|link| -link["lost_between_taps"].as_i64().unwrap()));
-    let rate_and_death = 4;
+    let rate_and_death = 5;
     assert_same("links", actual, &links, rate_and_death);
     let worst = links[..3]
         .iter()

@@ -1,3 +1,5 @@
+use crosstap_export::layout::minute_of;
+use crosstap_export::summary::{Drops, HealthSample, NO_NAME, Summary, drops_file};
 use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
 use crosstap_report::{Kind, Query, parse_time, report};
 use crosstap_sink::roll_up;
@@ -18,41 +20,92 @@ async fn a_wrong_clock_stands_out_from_its_peers() {
     }
 }
 
+fn at(time: &str) -> u64 {
+    parse_time(&format!("2027-01-15 {time}")).unwrap()
+}
+
+/// A sample as versions 1 to 3 took it, with the agent's running totals.
+async fn publish_old(fixture: &Fixture, tap: &str, sample: HealthSample) {
+    let mut summary = Summary::default();
+    let tap = summary.names.id(tap);
+    summary.tables.health.row((tap, NO_NAME)).push(sample);
+    let name = format!("n1-{}-{}", sample.time_us, summary.names.get(tap).unwrap());
+    fixture.publish(&[summary.health_file(&name, minute_of(sample.time_us))]).await;
+}
+
+fn totals(time: &str, total: u64, lag_us: Option<u64>) -> HealthSample {
+    HealthSample { time_us: at(time), gap_us: total * 1000, refused: Some(0), dropped: Some(total), lag_us }
+}
+
+/// What a leader knows of tap `a`'s feed in a minute: its refusals, and its drops if it tells them.
+async fn publish_drops(fixture: &Fixture, time: &str, feed: u64, refused: u64, dropped: Option<u64>) {
+    let tap = TapHealth { tap: "a".into(), ..TapHealth::default() };
+    let drops = [(feed, Drops { refused, dropped: dropped.unwrap_or(0), is_told: dropped.is_some() })].into();
+    fixture.publish(&[drops_file(&format!("n-{}", at(time)), minute_of(at(time)), [(&tap, &drops)])]).await;
+}
+
+async fn refused_and_dropped(fixture: &Fixture, line: &str) -> serde_json::Value {
+    let row = &fixture.report(Kind::Taps, &options(&line.replace('T', "2027-01-15T"))).await[0];
+    json!([row["refused"], row["dropped"]])
+}
+
+#[tokio::test]
+async fn drops_are_the_highest_count_of_each_feed_and_minute_however_often_they_are_written() {
+    let fixture = Fixture::empty();
+    for (time, feed, refused, dropped) in [
+        ("08:00:10", 1, 0, 5),
+        ("08:00:20", 1, 2, 9),
+        ("08:00:30", 1, 1, 7),
+        ("08:00:40", 2, 1, 1),
+        ("08:01", 2, 0, 30),
+    ] {
+        publish_drops(&fixture, time, feed, refused, Some(dropped)).await;
+    }
+    for is_rolled_up in [false, true] {
+        if is_rolled_up {
+            roll_up(&fixture.sink).await.unwrap();
+            publish_drops(&fixture, "08:00:50", 1, 2, Some(9)).await;
+        }
+        assert_eq!(refused_and_dropped(&fixture, "--to T08:01").await, json!([3, 10]));
+        assert_eq!(refused_and_dropped(&fixture, "--from T08:01").await, json!([0, 30]));
+        assert_eq!(refused_and_dropped(&fixture, "").await, json!([3, 40]));
+    }
+}
+
+#[tokio::test]
+async fn a_range_across_the_upgrade_adds_the_old_totals_rise_to_the_stored_drops() {
+    let fixture = Fixture::empty();
+    publish_old(&fixture, "a", totals("08:00", 3, None)).await;
+    publish_old(&fixture, "a", totals("08:00:50", 7, Some(0))).await;
+    let sample = TapHealth { tap: "a".into(), gap_us: 7000, lag_us: Some(0), ..TapHealth::default() };
+    fixture.publish(&[health_file("n", at("08:01:10"), &[sample])]).await;
+    publish_drops(&fixture, "08:01:10", 1, 1, Some(20)).await;
+    assert_eq!(refused_and_dropped(&fixture, "").await, json!([1, 24]));
+    assert_eq!(refused_and_dropped(&fixture, "--from T08:01").await, json!([1, 20]));
+}
+
 #[tokio::test]
 async fn feed_health_is_what_the_totals_gained_within_the_range() {
     let fixture = Fixture::empty();
-    let zero = TapHealth { tap: "quiet".into(), refused: Some(0), dropped: Some(0), ..TapHealth::default() };
-    let opening = TapHealth { site: "dc1".into(), ..zero };
-    fixture.publish(&[health_file("n1", parse_time("2027-01-15 08:00").unwrap(), &[opening])]).await;
-    // The agent restarts before the fourth sample.
-    let samples = [
+    publish_old(&fixture, "quiet", totals("08:00", 0, None)).await;
+    for (time, total, lag_ms) in [
         ("08:00:10", 5, 100),
         ("08:00:50", 7, 3000),
         ("08:01:10", 17, 200),
-        ("08:01:20", 2, 400),
-        ("08:01:50", 2, 0),
-        ("08:02:00", 6, 0),
-    ];
-    for (number, (time, dropped, lag_ms)) in samples.into_iter().enumerate() {
-        let (tap, site) = ("quiet".to_owned(), "dc1".to_owned());
-        let (lag_us, gap_us) = (Some(lag_ms * 1000), dropped * 2000);
-        let health = TapHealth {
-            tap,
-            site,
-            lag_us,
-            gap_us,
-            refused: Some(0),
-            dropped: Some(dropped),
-            clock_correction_us: 0,
-            retired: false,
-        };
-        let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
-        fixture
-            .publish(&[health_file(&format!("n1-{number}"), time_us, std::slice::from_ref(&health))])
-            .await;
+        ("08:01:20", 19, 400),
+        ("08:01:50", 19, 0),
+        ("08:02:00", 23, 0),
+    ] {
+        let sample = HealthSample { gap_us: total * 2000, ..totals(time, total, Some(lag_ms * 1000)) };
+        publish_old(&fixture, "quiet", sample).await;
         // A new leader has not heard from the agent yet.
-        let unheard = TapHealth { lag_us: None, refused: None, dropped: None, ..health };
-        fixture.publish(&[health_file(&format!("n2-{number}"), time_us + 1, &[unheard])]).await;
+        let unheard = TapHealth {
+            tap: "quiet".into(),
+            site: "dc1".into(),
+            gap_us: sample.gap_us,
+            ..TapHealth::default()
+        };
+        fixture.publish(&[health_file(&format!("n2-{}", at(time)), at(time) + 1, &[unheard])]).await;
     }
     roll_up(&fixture.sink).await.unwrap();
     for (line, expected) in [
@@ -74,23 +127,9 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
 #[tokio::test]
 async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
     let fixture = Fixture::empty();
-    let health = |tap: &str, dropped| {
-        let (tap, site) = (tap.to_owned(), "dc1".to_owned());
-        TapHealth {
-            tap,
-            site,
-            lag_us: None,
-            gap_us: 0,
-            refused: Some(0),
-            dropped: Some(dropped),
-            clock_correction_us: 0,
-            retired: false,
-        }
-    };
-    let at = |time: &str| parse_time(&format!("2027-01-15 {time}")).unwrap();
-    let earlier = health_file("n1-1", at("08:19:50"), &[health("old", 10)]);
-    let later = health_file("n1-2", at("08:30"), &[health("new", 5), health("old", 13)]);
-    fixture.publish(&[earlier, later]).await;
+    for (tap, time, total) in [("old", "08:19:50", 10), ("new", "08:30:01", 5), ("old", "08:30:01", 13)] {
+        publish_old(&fixture, tap, totals(time, total, None)).await;
+    }
     let rows = fixture.report(Kind::Taps, &options("--from 2027-01-15T08:20")).await;
     let dropped: Vec<_> = rows.iter().map(|row| json!([row["tap"], row["dropped"]])).collect();
     assert_eq!(dropped, [json!(["new", 5]), json!(["old", 3])]);
@@ -100,10 +139,7 @@ async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
 async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
     let fixture = Fixture::empty();
     let gained_after = async |time: &str, total, lag_us| {
-        let (gap_us, dropped) = (total * 1000, Some(total));
-        let health = TapHealth { tap: "a".into(), gap_us, dropped, lag_us, ..TapHealth::default() };
-        let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
-        fixture.publish(&[health_file(&format!("n1-{time_us}"), time_us, &[health])]).await;
+        publish_old(&fixture, "a", totals(time, total, lag_us)).await;
         let row = &fixture.report(Kind::Taps, &options("")).await[0];
         json!([row["feed_gap_ms"], row["dropped"]])
     };
@@ -114,27 +150,27 @@ async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
 
 #[tokio::test]
 async fn drops_are_null_while_a_pipe_does_not_tell_them() {
-    let fixture = Fixture::empty();
-    let shown_after = async |second: u64, refused, dropped| {
-        let health = TapHealth { tap: "a".into(), refused, dropped, lag_us: Some(0), ..TapHealth::default() };
-        let time_us = parse_time("2027-01-15 08:00").unwrap() + second * 1_000_000;
-        fixture.publish(&[health_file(&format!("n1-{second}"), time_us, &[health])]).await;
-        fixture.report(Kind::Taps, &options("")).await[0]["dropped"].as_u64()
+    let (old, new) = (Fixture::empty(), Fixture::empty());
+    let shown_after = async |time: &str, refused: Option<u64>, dropped| {
+        publish_old(&old, "a", HealthSample { refused, dropped, ..totals(time, 0, Some(0)) }).await;
+        if let Some(refused) = refused {
+            publish_drops(&new, time, 1, refused, dropped).await;
+        }
+        let shown = refused_and_dropped(&old, "").await;
+        assert_eq!(refused_and_dropped(&new, "").await, shown);
+        shown[1].as_u64()
     };
-    assert_eq!(shown_after(1, Some(0), Some(0)).await, Some(0));
-    assert_eq!(shown_after(11, None, None).await, Some(0), "a leader that has not heard the agent");
-    assert_eq!(shown_after(21, Some(0), None).await, None);
-    assert_eq!(shown_after(31, Some(0), Some(7)).await, Some(7));
+    assert_eq!(shown_after("08:00:51", Some(0), Some(0)).await, Some(0));
+    assert_eq!(shown_after("08:01:01", None, None).await, Some(0), "a leader that has not heard the agent");
+    assert_eq!(shown_after("08:01:11", Some(0), None).await, None);
+    assert_eq!(shown_after("08:01:21", Some(0), Some(7)).await, Some(7));
 }
 
 /// A sink with one tap's totals at those times of day.
-async fn sampled(totals: &[(&str, u64)]) -> Fixture {
+async fn sampled(samples: &[(&str, u64)]) -> Fixture {
     let fixture = Fixture::empty();
-    for &(time, total) in totals {
-        let (gap_us, dropped, lag_us) = (total * 1000, Some(total), Some(0));
-        let health = TapHealth { tap: "a".into(), gap_us, dropped, lag_us, ..TapHealth::default() };
-        let time_us = parse_time(&format!("2027-01-15 {time}")).unwrap();
-        fixture.publish(&[health_file(&format!("n1-{time_us}"), time_us, &[health])]).await;
+    for &(time, total) in samples {
+        publish_old(&fixture, "a", totals(time, total, Some(0))).await;
     }
     fixture
 }
@@ -207,25 +243,26 @@ async fn a_gap_that_begins_in_a_minutes_last_seconds_is_not_denied_there() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the earlier run's total is booked as a gain")]
 async fn a_lone_sample_from_before_a_reset_of_the_time_is_no_gain() {
     let reset = sampled(&[("08:00:01", 0), ("08:00:11", 0), ("08:00:15", 10), ("08:00:21", 0)]).await;
-    assert_ne!(
-        dropped(&reset, "08:00", "08:01").await,
-        Some(10),
-        "the earlier run's total is booked as a gain"
-    );
+    assert_eq!(dropped(&reset, "08:00", "08:01").await, None);
+
+    // The cluster's total of gaps outlasts the reset, so there the old sample is the lower one.
+    let reset = sampled(&[("08:00:45", 50), ("08:00:55", 10), ("08:01:05", 52)]).await;
+    publish_old(&reset, "a", totals("08:01", 50, None)).await;
+    assert_eq!(dropped(&reset, "08:01", "08:02").await, Some(2));
 }
 
 #[tokio::test]
-async fn totals_of_two_runs_at_one_time_are_not_added_over_and_over() {
+async fn a_total_that_falls_is_null_unless_a_new_cluster_began() {
     let times = ["08:00:01", "08:00:11", "08:00:15", "08:00:21", "08:00:25", "08:00:31"];
-    let over = async |totals: [u64; 6]| {
-        dropped(&sampled(&Vec::from_iter(times.into_iter().zip(totals))).await, "08:00", "08:01").await
-    };
-    assert_eq!(over([0, 10, 0, 10, 10, 10]).await, None);
-    assert_eq!(over([0, 10, 0, 12, 0, 14]).await, None);
-    assert_eq!(over([0, 10, 0, 2, 12, 14]).await, Some(24), "an agent that was restarted");
+    for totals in [[0, 10, 0, 10, 10, 10], [0, 10, 0, 12, 0, 14], [0, 10, 0, 2, 12, 14]] {
+        let fixture = sampled(&Vec::from_iter(times.into_iter().zip(totals))).await;
+        assert_eq!(dropped(&fixture, "08:00", "08:01").await, None);
+    }
+    let clusters = sampled(&[("08:00:01", 0), ("08:00:11", 10), ("08:05:11", 3)]).await;
+    publish_old(&clusters, "a", totals("08:05", 0, None)).await;
+    assert_eq!(dropped(&clusters, "08:00", "08:06").await, Some(13));
 }
 
 #[test]

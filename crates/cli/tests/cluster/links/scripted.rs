@@ -279,6 +279,31 @@ fn a_link_on_which_three_transfers_stop_is_named_in_every_minute_since() {
 }
 
 #[test]
+fn a_deleted_summary_hides_no_later_death_and_one_that_it_may_hide_is_noted() {
+    for (minute, dead) in [("00", &["a>b 01:35-"][..]), ("01", &[])] {
+        let mut captures = Captures::new();
+        captures.transfers(BACK, |flow| _ = flow.stall(95..127, &["a"], 64).retry(127..200, &["a"], 64));
+        let dir = captures.analyze();
+        let sink = dir.path().join("sink");
+        std::fs::remove_dir_all(sink.join("summaries/2027-01-15/08").join(minute)).unwrap();
+        assert_eq!(dead_links(&dir, "--from 2027-01-15T08:02:00Z"), dead);
+        let text = succeed(crosstap("report loss --by link --from 2027-01-15T08:02:00Z").arg(&sink));
+        assert!(text.contains(&format!("The summaries of 2027-01-15 08:{minute} are not whole")), "{text}");
+        assert_eq!(text.contains("Link a>b may have died by 2027-01-15T08:02:"), dead.is_empty(), "{text}");
+        let rows = report(&sink, "loss --by link --from 2027-01-15T08:02:00Z");
+        assert_eq!(rows[0]["lost_pct"].is_empty(), dead.is_empty());
+
+        // Without the record files, nothing shows that the summary is gone.
+        std::fs::remove_dir_all(sink.join("connections")).unwrap();
+        let text = succeed(crosstap("report loss --by link").arg(&sink));
+        assert!(
+            text.contains(if dead.is_empty() { "Link a>b may have died" } else { "Link a>b is dead" }),
+            "{text}"
+        );
+    }
+}
+
+#[test]
 fn stalls_that_are_few_or_apart_or_of_one_receiver_are_loss_and_no_death() {
     for (starts, has_one_client) in
         [(&[95][..], false), (&[95, 95], false), (&[95, 110, 125], false), (&[95; 3], true)]

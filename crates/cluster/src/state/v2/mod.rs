@@ -84,6 +84,7 @@ impl ClusterState {
             gaps_us: self.gaps_us.clone(),
             admin_log: self.admin_log.clone(),
             stopped: self.stopped.clone(),
+            abandoned_minutes: Default::default(),
         }
     }
 }

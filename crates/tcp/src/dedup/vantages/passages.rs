@@ -109,7 +109,7 @@ impl Vantages {
         let reaches_last_tap = hops.last().is_some_and(|hop| !hop.down.is_cut_off());
         let mut packets = direction.packets;
         for passage in &mut passages[..hops.len()] {
-            passage.packets = packets;
+            (passage.packets, passage.segments) = (packets, packets);
             match passage.fate {
                 Fate::Stopped { .. } if reaches_last_tap => passage.fate = Fate::Bypassed,
                 Fate::Stopped { .. } => packets = 0,

@@ -1,0 +1,38 @@
+//! The packets that a tap's agents lost in one minute.
+//!
+//! An agent counts them by minute, and a count only grows. So the highest is the latest, and any number of leaders may
+//! write what they know.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::Merge;
+
+/// What one feed lost in one minute.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drops {
+    /// Packets that reached the cluster too late.
+    pub refused: u64,
+    /// Packets lost at the tap, in its capture or its buffer.
+    pub dropped: u64,
+    /// Whether the capture told its own drops. A live pipe may not.
+    pub is_told: bool,
+}
+
+impl Merge for Drops {
+    fn merge(&mut self, other: &Drops) {
+        self.refused = self.refused.max(other.refused);
+        self.dropped = self.dropped.max(other.dropped);
+        self.is_told |= other.is_told;
+    }
+}
+
+/// By the feed's id.
+pub type FeedDrops = BTreeMap<u64, Drops>;
+
+impl Merge for FeedDrops {
+    fn merge(&mut self, other: &FeedDrops) {
+        other.iter().for_each(|(&feed, drops)| self.entry(feed).or_default().merge(drops));
+    }
+}
