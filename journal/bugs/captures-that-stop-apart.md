@@ -1,5 +1,7 @@
 # Captures that stop or start under a second apart
 
+**Superseded:** captures now [cover only their span](../capture-spans.md), and the code described here is gone.
+
 **Found by** an independent review of the fixes, and the rest by its fixer.
 
 **How it showed.** One of two captures stopped 0.95 s before the other. 23 of 375 records were whole and `one_way`. A first fix left the same

@@ -1,5 +1,7 @@
 # A capture that started late or ended early among short connections had no gap
 
+**Superseded:** captures now [cover only their span](../capture-spans.md), and the code described here is gone.
+
 **Found by** an independent tester of the clients and connectors.
 
 **How it showed.** One of two captures lacked five of ten minutes. 2,999 of 6,000 records were whole and `one_way`. Generated traffic showed it too.

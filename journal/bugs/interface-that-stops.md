@@ -1,5 +1,7 @@
 # An interface of a large pcapng that stopped for good had no gap
 
+**Superseded:** captures now [cover only their span](../capture-spans.md), and the code described here is gone.
+
 **Found by** an independent tester of the clients and connectors.
 
 **How it showed.** One of two interfaces was dark for the second half of a 16 MB file. 3,052 of 6,000 records were whole and wrong.

@@ -1,5 +1,7 @@
 # A route change passes for a late start where ports are reused (open)
 
+**Superseded:** captures now [cover only their span](../capture-spans.md), and the code described here is gone.
+
 **Found by** the accuracy gate. 0.4.0 brought it.
 
 **How it showed.** In `captures RouteChange`, 1,938 connections had no single whole record, for 1,200 before. In three runs of `nat-port-reuse`, a tap that the route moved to was said to start 5.5 s late.

@@ -12,7 +12,7 @@ even send it.
 
 Turned down: a gap at every reopening would mark a sound replay that begins a minute later.
 
-**Still open.** The packets are still refused. The agent says so and fails, and they are in its spool. Give all files of a rotation to one agent.
+**No bug.** The packets are still refused, as all traffic is that is older than the cluster's time. The agent says so and fails, and they are in its spool. Give all files of a rotation to one agent.
 
 **The attempt** opened the last step again: a new feed set every shard's position back by a step, and had it loaded anew. At first nothing changed, since the agent was
 answered from the old position before the shards were reloaded. With those answers withheld, all 10,980 packets of two files were counted and no record was partial, with one tap and with two.
@@ -31,4 +31,4 @@ Two more ways were rejected on paper:
 **Cost.** None for a recording of which nothing is refused.
 
 **Tests.** `a_recording_that_began_before_the_shards_position_has_a_gap_there` failed before the fix.
-`agents::a_recording_that_follows_on_from_a_finished_one_…` in `crates/cli` is expected to fail.
+`agents::a_recording_that_follows_on_within_a_finished_batch_…` in `crates/cli` checks that exactly those packets are unacknowledged, spooled and a gap.

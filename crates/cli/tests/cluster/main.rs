@@ -25,6 +25,7 @@ mod retired_key;
 mod settings;
 mod silences;
 mod sink;
+mod spans;
 mod tap_order;
 mod tunnels;
 mod voters;
