@@ -33,12 +33,20 @@ pub struct Segment {
     /// checked against what was sent.
     pub sack_start: u32,
     pub sack_end: u32,
-    /// The MSS option of a SYN or SYN-ACK; zero if absent.
+    /// The MSS option of a SYN or SYN-ACK; zero if absent. Other segments keep their [`Segment::dsack_len`] here.
     pub mss: u16,
     /// Zero in IPv6.
     pub ip_id: u16,
     pub marks: Marks,
     pub sender: Side,
+}
+
+impl Segment {
+    /// The length of a D-SACK that lies within the second SACK block, up to 65,535. Releases up to 0.6.0 kept none.
+    #[inline]
+    pub fn dsack_len(&self) -> Option<u32> {
+        (self.mss != 0 && !self.flags.any(Flags::SYN)).then_some(self.mss.into())
+    }
 }
 
 macro_rules! bit_set {

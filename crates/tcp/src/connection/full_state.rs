@@ -88,14 +88,21 @@ impl FullState {
             && pair.sender.highest_ack().is_some_and(|ack| segment.ack().distance_to(ack) > MAX_JUMP);
         let handshake_us = pair.handshake_rtt_us(segment, first_us);
         let peer_next = pair.peer.has(SeenFlags::POSITION).then_some(pair.peer.stream.next);
-        let retransmissions_before = pair.sender.stream.counters().retransmissions;
+        let (counted_before, next_before) = (pair.sender.stream.counters(), pair.sender.stream.next);
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
         let timed_silence_us = segment.short_time() - pair.sender.last_timed_us();
         let copies_before = pair.sender.copies();
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
+        let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
-        pair.sender.follow_jumps(segment, ack_jumps && pair.sender.copies() == copies_before, pair.peer);
+        pair.sender.follow_jumps(segment, ack_jumps && !is_copy, pair.peer);
+        if counted.repeats > counted_before.repeats {
+            pair.note_repeats(segment, counted.repeats - counted_before.repeats, next_before);
+        }
+        if !is_copy {
+            pair.note_dsack(segment);
+        }
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
         // Times on the old tap's clock cannot be combined with times on the new one's.
         if observed.moved {
@@ -109,7 +116,7 @@ impl FullState {
             // The server has answered after all, so the reset was someone else's.
             pair.rtt.forget(pair.side.other());
         }
-        let is_retransmission = pair.sender.stream.counters().retransmissions > retransmissions_before;
+        let is_retransmission = counted.retransmissions > counted_before.retransmissions;
         if is_retransmission {
             pair.note_retransmission(segment);
         }
@@ -166,7 +173,6 @@ impl PairMut<'_> {
             lag_us: rules.lag_us(),
             rtt: self.rtt.estimate(),
             mss: sender.mss_towards(peer),
-            duplicates: sender.duplicates_reported_by(segment, peer),
             ack: peer.highest_ack(),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap

@@ -1,6 +1,6 @@
 //! The counts of segments that are out of the ordinary.
 
-use crosstap_packet::{Flags, Marks, Segment};
+use crosstap_packet::{Flags, Segment};
 
 use super::cause::{Cause, Overtaken};
 use super::stream::{Context, Coverage};
@@ -24,7 +24,7 @@ pub struct SequenceCounters {
     pub(super) run: Option<u32>,
     pub reordered: u32,
     pub unclassified: u32,
-    /// Segments of the other direction that its D-SACKs reported to have arrived twice (RFC 2883, section 4).
+    /// Repeats of the other direction that its D-SACKs reported to have arrived twice (RFC 2883, section 4).
     pub dsacks: u32,
     pub zero_windows: u32,
     pub retransmitted_bytes: u64,
@@ -69,7 +69,7 @@ impl SequenceCounters {
     /// Whether [`SequenceCounters::count`] might find anything to count.
     #[inline]
     pub fn concerns(segment: &Segment, coverage: &Coverage) -> bool {
-        coverage.is_old() || is_zero_window(segment) || segment.marks.any(Marks::DSACK)
+        coverage.is_old() || is_zero_window(segment)
     }
 
     /// `in_order_here` says that the segment's own tap saw it in sequence, whatever other taps saw.
@@ -83,7 +83,6 @@ impl SequenceCounters {
         context: &Context,
     ) {
         add(&mut self.zero_windows, is_zero_window(segment).into());
-        add(&mut self.dsacks, context.duplicates);
 
         let old_bytes = coverage.repeated.saturating_add(coverage.filled).min(segment.len);
         self.repeated_bytes = self.repeated_bytes.saturating_add(coverage.repeated_bytes(segment).into());

@@ -1,67 +1,170 @@
-//! How many segments a D-SACK reports (RFC 2883, section 4).
+//! Matches D-SACKs (RFC 2883, section 4) with the retransmissions that they report.
 //!
-//! A receiver that merges segments reports them all in one block. They are counted as their retransmissions were.
+//! A D-SACK says which bytes arrived twice. That makes a retransmission of those bytes spurious, and says nothing of
+//! any other: the network may have duplicated them. So a direction remembers its latest repeats until they are reported.
+//! It remembers reports too, since a fast clock shows them before their repeats.
 
-use crosstap_packet::{Marks, Segment};
+use crosstap_packet::{Flags, Marks, Segment};
 
-use super::Mss;
-use crate::connection::{HalfConnection, SeenFlags};
-use crate::seq::SegmentExt;
+use crate::connection::{PairMut, SeenFlags};
+use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
+use crate::stored::{Stored, stored_struct};
 
-/// Without a known MSS, full segments are taken to be at least this large.
-const ETHERNET_PAYLOAD: u64 = 1_400;
-const ETHERNET_MSS: u32 = 1_460;
-/// A full segment is at most this much smaller than the MSS as it is kept: the rounding, and a timestamp option.
-const FULL_SEGMENT_SLACK: u32 = 99 + 12;
+/// No search covers more runs than this.
+const MAX_RUNS: usize = 256;
+/// A retransmission can wait in a queue for this long after its original was acknowledged.
+const MAX_REPORT_DELAY_US: u32 = 3_000_000;
+/// Stands in for the length of a D-SACK above a hole, which the slices of releases up to 0.6.0 lack.
+const FULL_SEGMENT_BYTES: u32 = 1_460;
 
-impl HalfConnection {
-    /// How many of `peer`'s segments this side reports with `segment`.
-    #[inline]
-    pub fn duplicates_reported_by(&self, segment: &Segment, peer: &HalfConnection) -> u32 {
-        if !segment.marks.any(Marks::DSACK) {
-            return 0;
-        }
-        let has_fin = peer.has(SeenFlags::FIN) && segment.sack_end() == peer.stream.next;
-        match segment.sack_end() - segment.sack_start() {
-            // A one-byte keep-alive draws a D-SACK too.
-            0 | 1 => peer.has(SeenFlags::FIN).into(),
-            // Above the acknowledgement, `sack_end` is that of the SACK block which holds the duplicate.
-            _ if segment.sack_end().is_after(segment.ack()) => 1,
-            bytes => self.segments_in_block(bytes - u32::from(has_fin), peer),
-        }
+/// The repeats that no D-SACK has reported, and the reports of no repeat, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Unmatched {
+    runs: Vec<Run>,
+    /// The end of the last run of repeats that was given up because the list was full.
+    forgotten: Option<SeqNumber>,
+}
+
+/// Adjoining segments of one size that were repeated, or bytes that were reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Run {
+    start: SeqNumber,
+    end: SeqNumber,
+    /// Its segments, or the bytes of a report.
+    count: u32,
+    is_report: bool,
+    /// When it was first found acknowledged.
+    acked_us: Option<ShortTime>,
+}
+
+stored_struct!(Unmatched { runs, forgotten });
+stored_struct!(Run { start, end - start, count, is_report, acked_us });
+
+impl Run {
+    fn len(&self) -> u64 {
+        (self.end - self.start).into()
     }
 
-    fn segments_in_block(&self, bytes: u32, peer: &HalfConnection) -> u32 {
-        let (resent, mss) = (peer.stream.counters(), peer.mss_towards(self));
-        let unreported = resent.retransmissions.saturating_sub(self.stream.counters().dsacks);
-        let mean = resent.retransmitted_bytes.checked_div(resent.retransmissions.into()).unwrap_or(0);
-        let count_in = |size: u64| (u64::from(bytes) / size) as u32;
-        // A repeated SYN or FIN has no bytes, and would make one segment pass for two of half its size.
-        let all_have_bytes = mean > 0 && !peer.has(SeenFlags::SYN_UNTIMED | SeenFlags::FIN);
-        let is_of_one_size = all_have_bytes
-            && mean * u64::from(resent.retransmissions) == resent.retransmitted_bytes
-            && u64::from(bytes).is_multiple_of(mean);
-        if all_have_bytes
-            && u64::from(bytes) == resent.retransmitted_bytes
-            && unreported == resent.retransmissions
-        {
-            unreported
-        } else if is_of_one_size && count_in(mean) <= unreported {
-            count_in(mean)
-        } else if mss == Mss::default() {
-            count_in(mean.max(ETHERNET_PAYLOAD)).min(unreported).max(1)
-        } else {
-            full_segments_in(bytes, mss, unreported).unwrap_or(mss.segments_in(bytes))
-        }
+    /// How many of its segments lie mostly before `seq`.
+    fn count_before(&self, seq: SeqNumber) -> u32 {
+        let bytes = u64::from(seq - self.start).min(self.len());
+        ((bytes * u64::from(self.count) + self.len() / 2) / self.len().max(1)) as u32
+    }
+
+    /// Its parts before, in and after `start..end`, which lies within it. Any may be empty.
+    fn split(self, start: SeqNumber, end: SeqNumber) -> [Run; 3] {
+        let (first, last) = (self.count_before(start), self.count_before(end));
+        [
+            Run { end: start, count: first, ..self },
+            Run { start, end, count: last.saturating_sub(first), ..self },
+            Run { start: end, count: self.count - last, ..self },
+        ]
+    }
+
+    fn is_continued_by(&self, next: &Run) -> bool {
+        (self.end, self.is_report, self.acked_us) == (next.start, next.is_report, None)
+            && self.len() * u64::from(next.count) == next.len() * u64::from(self.count)
     }
 }
 
-/// How many full segments make up a block exactly, if up to `most` can. The MSS is kept rounded up, and options take
-/// their room from it, so dividing by it counts too few in a long block.
-fn full_segments_in(bytes: u32, mss: Mss, most: u32) -> Option<u32> {
-    let least_size = u32::from(mss.bytes()).checked_sub(FULL_SEGMENT_SLACK).filter(|&size| size > 0)?;
-    // Two sizes can fit, and one that Ethernet allows is likelier.
-    let most_size = u32::from(mss.bytes());
-    let sizes = (least_size..=most_size.min(ETHERNET_MSS)).rev().chain(ETHERNET_MSS + 1..=most_size);
-    sizes.filter(|&size| bytes.is_multiple_of(size)).map(|size| bytes / size).find(|&count| count <= most)
+impl Unmatched {
+    pub(super) fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        self.runs.capacity() * size_of::<Run>()
+    }
+
+    /// Takes in a run. Returns how many repeated segments are now known to have been reported, and whether a part of
+    /// a report may be of repeats that were given up.
+    fn add(&mut self, mut new: Run) -> (u32, bool) {
+        let (mut reported, mut is_unsure) = (0u32, false);
+        while new.count > 0 {
+            let overlapping = self.runs.iter().enumerate().filter(|(_, old)| {
+                old.is_report != new.is_report && old.end.is_after(new.start) && new.end.is_after(old.start)
+            });
+            let Some((at, &old)) = overlapping.min_by_key(|(_, old)| old.start.later(new.start) - new.start)
+            else {
+                break;
+            };
+            let (start, end) = (old.start.later(new.start), old.end.earlier(new.end));
+            let ([old_head, of_old, old_tail], [head, of_new, tail]) =
+                (old.split(start, end), new.split(start, end));
+            reported = reported.saturating_add(if new.is_report { of_old.count } else { of_new.count });
+            self.runs.splice(at..=at, [old_head, old_tail].into_iter().filter(|run| run.count > 0));
+            is_unsure |= self.keep(head);
+            new = tail;
+        }
+        is_unsure |= self.keep(new);
+        let excess = self.runs.len().saturating_sub(MAX_RUNS);
+        for oldest in self.runs.drain(..excess).filter(|run| !run.is_report) {
+            self.forgotten = Some(self.forgotten.map_or(oldest.end, |end| end.later(oldest.end)));
+        }
+        (reported, is_unsure)
+    }
+
+    /// Keeps a run that nothing matches. Returns whether it may report repeats that were given up.
+    fn keep(&mut self, run: Run) -> bool {
+        match self.runs.last_mut() {
+            _ if run.count == 0 => return false,
+            Some(last) if last.is_continued_by(&run) => {
+                (last.end, last.count) = (run.end, last.count.saturating_add(run.count));
+            }
+            _ => self.runs.push(run),
+        }
+        run.is_report && self.forgotten.is_some_and(|end| end.is_after(run.start))
+    }
+
+    /// Drops the runs that nothing will match any more. Where no acknowledgements are seen, that is all of them.
+    pub(super) fn sweep(&mut self, next: SeqNumber, ack: Option<SeqNumber>, now_us: ShortTime, lag_us: u32) {
+        self.runs.retain_mut(|run| {
+            if ack.is_none_or(|ack| !run.end.is_after(ack)) {
+                run.acked_us.get_or_insert(now_us);
+            }
+            // A report can trail the stream by two windows, and a fast clock can put it one ahead.
+            (next + MAX_WINDOW) - run.end <= 3 * MAX_WINDOW + MAX_WINDOW / 2
+                && run.acked_us.is_none_or(|acked_us| now_us - acked_us <= lag_us + MAX_REPORT_DELAY_US)
+        });
+        self.forgotten = self.forgotten.filter(|&end| next - end <= MAX_WINDOW);
+    }
+}
+
+impl PairMut<'_> {
+    /// Takes in a segment of which `repeats` have just been counted. `next` is where its stream stood before.
+    #[cold]
+    pub fn note_repeats(&mut self, segment: &Segment, repeats: u32, next: SeqNumber) {
+        if segment.flags.any(Flags::SYN) {
+            return;
+        }
+        let (start, end) = (segment.seq(), segment.end().earlier(next));
+        let run = Run { start, end, count: repeats, is_report: false, acked_us: None };
+        let (reported, _) = self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
+        self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
+    }
+
+    /// Takes in a segment that is no copy, for its D-SACK.
+    #[inline]
+    pub fn note_dsack(&mut self, segment: &Segment) {
+        if !segment.marks.any(Marks::DSACK) || self.sender.has(SeenFlags::FALSE_SACK) {
+            return;
+        }
+        let (start, block) = (segment.sack_start(), segment.sack_end() - segment.sack_start());
+        // Above the acknowledgement, the block ends where the SACK block does that holds the duplicate.
+        let bytes = match segment.dsack_len() {
+            _ if !segment.sack_end().is_after(segment.ack()) => block,
+            Some(bytes) => block.min(bytes),
+            None => block.min(FULL_SEGMENT_BYTES),
+        };
+        // A one-byte keep-alive draws a D-SACK too.
+        if bytes <= 1 && !self.peer.has(SeenFlags::FIN) {
+            return;
+        }
+        let run = Run { start, end: start + bytes, count: bytes, is_report: true, acked_us: None };
+        let (reported, is_unsure) = self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
+        self.sender
+            .stream
+            .edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
+        self.sender.seen |= SeenFlags::OVERFLOW.only_if(is_unsure);
+    }
 }

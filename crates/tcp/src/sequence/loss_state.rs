@@ -1,9 +1,10 @@
 //! Where a stream keeps its counts and holes.
 //!
 //! Most connections meet a little loss, so small counts stay in place. A box is held only while there are
-//! holes, or once there are gaps, large counts or runs of retransmissions without SACK.
+//! holes or [`Unmatched`] repeats, or once there are gaps, large counts or runs of retransmissions without SACK.
 
 use super::counters::SequenceCounters;
+use super::dsack::Unmatched;
 use super::holes::{CaptureLoss, Holes};
 use crate::stored::flat::FlatReader;
 use crate::stored::{Reader, Stored, stored_struct};
@@ -20,11 +21,12 @@ pub struct Boxed {
     pub(super) holes: Holes,
     pub(super) capture_loss: CaptureLoss,
     counters: SequenceCounters,
+    pub(super) unmatched: Unmatched,
 }
 
 const _: () = assert!(size_of::<LossState>() == 16);
 
-stored_struct!(Boxed { holes, capture_loss, counters });
+stored_struct!(Boxed { holes, capture_loss, counters, unmatched @ 4 });
 
 const NONE: LossState = LossState::Inline { counts: [0; 7], retransmitted_bytes: 0, repeated_bytes: 0 };
 
@@ -79,18 +81,35 @@ impl LossState {
     }
 
     pub(super) fn edit_holes<T>(&mut self, edit: impl FnOnce(&mut Holes, &mut CaptureLoss) -> T) -> T {
+        self.edit(|boxed| edit(&mut boxed.holes, &mut boxed.capture_loss))
+    }
+
+    pub(super) fn edit_unmatched<T>(&mut self, edit: impl FnOnce(&mut Unmatched) -> T) -> T {
+        self.edit(|boxed| edit(&mut boxed.unmatched))
+    }
+
+    fn edit<T>(&mut self, edit: impl FnOnce(&mut Boxed) -> T) -> T {
         let mut boxed = match std::mem::take(self) {
             LossState::Boxed(boxed) => boxed,
             inline => Box::new(Boxed { counters: inline.counters(), ..Boxed::default() }),
         };
-        let result = edit(&mut boxed.holes, &mut boxed.capture_loss);
-        let mut unboxed = None;
+        let result = edit(&mut boxed);
         if boxed.holes.is_idle() {
             boxed.holes = Holes::default();
-            unboxed = inline(&boxed.counters).filter(|_| boxed.capture_loss == CaptureLoss::default());
         }
-        *self = unboxed.unwrap_or(LossState::Boxed(boxed));
+        if boxed.unmatched.is_empty() {
+            boxed.unmatched = Unmatched::default();
+        }
+        let is_plain = !boxed.needs_sweeps() && boxed.capture_loss == CaptureLoss::default();
+        *self = is_plain.then(|| inline(&boxed.counters)).flatten().unwrap_or(LossState::Boxed(boxed));
         result
+    }
+}
+
+impl Boxed {
+    #[inline]
+    pub(super) fn needs_sweeps(&self) -> bool {
+        !self.holes.is_idle() || !self.unmatched.is_empty()
     }
 }
 

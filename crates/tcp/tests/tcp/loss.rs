@@ -234,13 +234,18 @@ fn a_40_gbit_connection_is_exact_across_wraps_and_clock_offsets() {
 
 #[test]
 fn a_little_loss_leaves_nothing_on_the_heap() {
-    let sightings = after_handshake([data(50.0, 1), data(90.0, 0), data(300.0, 1)]);
+    // A repeat is remembered until it is reported, or the stream has left it behind.
+    let report = ack(310.0, 2).sacking(1_100, 1_200, Marks::DSACK);
+    let bulk = |ms, at: u32| client(ms, "A", 1_200 + at * 300_000, 5_000, 300_000);
+    let rest =
+        [data(50.0, 1), data(90.0, 0), data(300.0, 1), report, data(600.0, 0), bulk(700.0, 0), bulk(5e3, 1)];
+    let sightings = after_handshake(rest);
     let mut connection = Connection::open(A, &sightings[0].segment, &RULES);
     let heap = sightings[1..].iter().map(|sighting| {
         connection.observe(sighting.tap, &sighting.segment, &RULES);
         connection.heap_bytes() > 0
     });
-    assert_eq!(heap.collect::<Vec<_>>(), [false, false, true, false, false]);
+    assert_eq!(heap.collect::<Vec<_>>(), [false, false, true, false, true, false, true, true, false]);
 }
 
 fn c2s_of_linux(rest: impl IntoIterator<Item = Sighting>) -> Direction {
@@ -431,24 +436,16 @@ fn a_dsack_of_all_that_was_retransmitted_reports_every_segment() {
     assert_eq!(spurious_in_one_dsack(&[&[1_448; 40][..], &[300]].concat(), 41), Some(41));
 }
 
-/// See `journal/bugs/w5-*.md`. The state keeps only the number and the bytes of the retransmissions.
 #[test]
-#[should_panic(expected = "counted Some(1) of 3")]
-fn a_dsack_of_some_retransmissions_of_mixed_sizes_is_counted_rightly_or_not_at_all() {
-    let spurious = spurious_in_one_dsack(&[100, 37, 260, 80], 3);
-    assert!(spurious.is_none_or(|count| count == 3), "counted {spurious:?} of 3");
+fn a_dsack_of_some_retransmissions_of_mixed_sizes_counts_those() {
+    assert_eq!(spurious_in_one_dsack(&[100, 37, 260, 80], 3), Some(3));
 }
 
-/// The MSS is kept rounded up.
 #[test]
-fn a_dsack_of_many_full_segments_is_counted_rightly_or_not_at_all() {
+fn a_dsack_of_many_full_segments_counts_each() {
     let lens = [&[1_448; 60][..], &[300]].concat();
     for reported in 1..=60 {
-        let spurious = spurious_in_one_dsack(&lens, reported);
-        assert!(
-            spurious == Some(reported as u32) || (spurious.is_none() && reported > 10),
-            "counted {spurious:?} of {reported}"
-        );
+        assert_eq!(spurious_in_one_dsack(&lens, reported), Some(reported as u32));
     }
 }
 
@@ -460,12 +457,10 @@ fn a_dsack_of_full_segments_is_not_taken_for_fewer_that_ethernet_cannot_carry() 
     }
 }
 
-/// See `journal/bugs/w5-*.md`. They are as many bytes as 25 segments of 1,456.
+/// They are as many bytes as 25 segments of 1,456.
 #[test]
-#[should_panic(expected = "counted Some(25) of 26")]
-fn a_dsack_of_full_segments_that_two_sizes_fit_is_counted_rightly_or_not_at_all() {
-    let spurious = spurious_in_one_dsack(&[&[1_400; 26][..], &[300]].concat(), 26);
-    assert!(spurious.is_none_or(|count| count == 26), "counted {spurious:?} of 26");
+fn a_dsack_of_full_segments_that_two_sizes_fit_counts_those_that_were_sent() {
+    assert_eq!(spurious_in_one_dsack(&[&[1_400; 26][..], &[300]].concat(), 26), Some(26));
 }
 
 /// Reports would take all that they had booked of a count that turned null out of the current minute.
@@ -481,7 +476,7 @@ fn a_dsack_of_mixed_sizes_leaves_earlier_loss_counted() {
     let report = server(20_260.0, "A", 5_000, 29_600, 0).sacking(29_000, 29_600, Marks::DSACK);
     let c2s =
         record(&after_handshake(lost.chain(short(20_000.0)).chain(short(20_250.0)).chain([report]))).c2s;
-    assert!(matches!(c2s.lost_after_tap, Some(20..=22)), "{c2s:?}");
+    assert_eq!(c2s.lost_after_tap, Some(20));
 }
 
 #[test]

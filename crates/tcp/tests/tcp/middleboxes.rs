@@ -247,7 +247,7 @@ fn a_trailer_in_place_of_a_sack_edge_hides_no_loss() {
         let c2s = record(&after_handshake(segments.chain(duplicates).chain(rest))).c2s;
         (c2s.spurious_retransmissions, c2s.lost_after_tap)
     };
-    let possible = (1_200, 1_400);
+    let possible = (1_100, 1_200);
     assert_eq!(spurious_and_lost(&[possible]), (Some(1), Some(0)));
     for impossible in [(1_200, 40_000), (1_200, 0x7000_0000), (1_050, 1_300), (1_050, 0xc000_0000)] {
         assert_eq!(spurious_and_lost(&[possible, impossible]), (Some(0), Some(1)), "{impossible:?}");

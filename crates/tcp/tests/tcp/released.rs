@@ -28,11 +28,12 @@ fn a_state_of_0_3_0_is_read_whole_and_goes_on() {
     assert_eq!(written, STATE);
 
     let merged = client(500.0, "A", 1_400, 5_000, 3_000);
-    for next in [ack(320.0, 4).sacking(1_000, 1_400, Marks::DSACK), merged, merged.later(300.0)] {
+    let report = server(810.0, "A", 5_000, 4_400, 0).sacking(1_400, 4_400, Marks::DSACK);
+    for next in [ack(320.0, 4), merged, merged.later(300.0), report] {
         [&mut own, &mut read].into_iter().for_each(|state| state.observe(next.tap, &next.segment, &RULES));
     }
     let record = read.record(&KEY, &RULES);
     assert_eq!(record, own.record(&KEY, &RULES));
     // The merged frame counts by the stored MSS.
-    assert_eq!((record.c2s.retransmissions, record.c2s.spurious_retransmissions), (Some(6), Some(4)));
+    assert_eq!((record.c2s.retransmissions, record.c2s.spurious_retransmissions), (Some(6), Some(2)));
 }
