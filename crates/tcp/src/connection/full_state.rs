@@ -70,6 +70,8 @@ impl FullState {
         let mut pair = self.pair_mut(segment.sender);
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
             pair.sender.last_us = segment.short_time().long_before();
+            let is_late = pair.was_answered_long_ago(tap, segment, first_us, rules);
+            pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
         let context = Context { rtt, ..pair.context(segment, first_us, rules) };
         if misfits {
@@ -193,6 +195,26 @@ impl PairMut<'_> {
             origin: HoleOpener { time_us: first_us, ts_val, ..HoleOpener::default() },
             newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),
         }
+    }
+
+    /// Whether another tap showed the answer to a direction's first segment longer ago than clocks explain. The RTT
+    /// samples find that of later segments.
+    fn was_answered_long_ago(
+        &self,
+        tap: TapId,
+        segment: &Segment,
+        first_us: ShortTime,
+        rules: &Rules,
+    ) -> bool {
+        let peer = &*self.peer;
+        let covers = |ack: SeqNumber, since_us: ShortTime| {
+            ack.is_after(segment.seq()) && segment.short_time() - since_us > rules.lag_us()
+        };
+        // A keep-alive repeats one byte. A client's first packet acknowledges nothing.
+        (tap != peer.tap && peer.sightings > 0 && peer.has(SeenFlags::PLAIN_ACK))
+            && (segment.span() > 0 && segment.len != 1)
+            && (covers(peer.ack, peer.last_us)
+                || (!peer.has(SeenFlags::SYN) && covers(peer.first_ack, first_us)))
     }
 
     /// Counts a SYN or reset whose numbers do not match, and ignores its flags and numbers.

@@ -1,12 +1,13 @@
 //! Why a segment is out of sequence: was it retransmitted, or reordered on the way?
 //!
 //! A segment that fills a hole was retransmitted if it left its sender after the segment that opened the
-//! hole, and reordered if it left before. Timestamps and IP IDs show that order. Without them, the hole's age
+//! hole, and reordered if it left before. Timestamps, acknowledgements and IP IDs show that order. Without them, the hole's age
 //! is compared with the round-trip time.
 
-use crosstap_packet::{Marks, Segment};
+use crosstap_packet::{Flags, Marks, Segment};
 
 use super::holes::HoleOpener;
+use crate::dedup::same_tap::MAX_IDS_APART;
 use crate::rtt::Estimate;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 
@@ -39,6 +40,16 @@ pub struct StreamFront {
     pub ip_id: u16,
 }
 
+impl StreamFront {
+    /// Whether a segment's timestamp, or else its IP ID, shows that it was sent no earlier than the front.
+    pub(super) fn precedes(&self, segment: &Segment) -> bool {
+        match self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) {
+            Some(ts_val) => !ts_val.is_after(segment.ts_val()),
+            None => (1..=MAX_IDS_APART).contains(&segment.ip_id.wrapping_sub(self.ip_id)),
+        }
+    }
+}
+
 /// By how much a packet that was sent later came first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Overtaken {
@@ -59,6 +70,12 @@ impl Cause {
             } else {
                 Cause::Reordered
             });
+        }
+        if let Some((ack, _)) = opener.answers
+            && segment.flags.any(Flags::ACK)
+            && segment.ack() != ack
+        {
+            return Some(if segment.ack().is_after(ack) { Cause::Retransmitted } else { Cause::Reordered });
         }
         // An ID below the hole's own range proves nothing: some stacks repeat the first one when they
         // retransmit.
@@ -85,7 +102,9 @@ impl Cause {
             Estimate::Unknown => (SURELY_REORDERED_US, SURELY_RETRANSMITTED_US),
         };
         let same_tick = segment.marks.any(Marks::TIMESTAMPS) && opener.ts_val == Some(segment.ts_val());
-        if age_us < reordered_us || (same_tick && (TICK_US..LONG_HOLD_US).contains(&age_us)) {
+        // The sender's clock may tick slowly. But a retransmission would echo whatever asked for it.
+        let same_echo = opener.answers.is_some_and(|(_, echo)| echo == segment.ts_ecr());
+        if age_us < reordered_us || (same_tick && age_us >= TICK_US && (same_echo || age_us < LONG_HOLD_US)) {
             Cause::Reordered
         } else if age_us >= retransmitted_us && (age_us >= LONG_HOLD_US || !reorders) {
             Cause::Retransmitted

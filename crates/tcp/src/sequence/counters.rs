@@ -87,8 +87,10 @@ impl SequenceCounters {
         let old_bytes = coverage.repeated.saturating_add(coverage.filled).min(segment.len);
         self.repeated_bytes = self.repeated_bytes.saturating_add(coverage.repeated_bytes(segment).into());
         let overtaken = context.newest.and_then(|newest| Overtaken::of(segment, &newest, context.rtt));
+        let is_acked = context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack));
         let cause = match coverage.opener {
             _ if coverage.is_probe => return,
+            _ if coverage.is_held_up => Cause::Unknown,
             _ if coverage.repeated > 0 => {
                 let segments = context.mss.segments_in(coverage.repeated_bytes(segment));
                 // A delayed original repeats the bytes of its own retransmission, which has been counted
@@ -100,8 +102,7 @@ impl SequenceCounters {
                 // TTL of zero marks a round that the compact state plays back.
                 let is_queued =
                     segment.flags.any(Flags::SYN) && segment.ttl != 0 && context.silence_us <= LATE_COPY_US;
-                let is_spurious = is_queued
-                    || (context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack)));
+                let is_spurious = is_queued || is_original || is_acked;
                 if is_spurious {
                     add(&mut self.spurious, segments);
                 }

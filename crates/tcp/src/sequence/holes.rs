@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use crosstap_packet::{Marks, Segment};
+use crosstap_packet::{Flags, Marks, Segment};
 
 use crate::connection::Ageing;
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
@@ -42,6 +42,8 @@ pub struct Hole {
 pub struct HoleOpener {
     pub time_us: ShortTime,
     pub ts_val: Option<Timestamp>,
+    /// Its acknowledgement and its TSecr.
+    pub answers: Option<(SeqNumber, Timestamp)>,
     pub ip_id: u16,
     /// How far the IP ID rose across the hole; zero if the sender's IDs do not count up.
     pub ip_id_step: u8,
@@ -52,12 +54,14 @@ pub struct HoleOpener {
 pub struct CaptureLoss {
     pub count: u32,
     pub bytes: u64,
+    /// The end of the last one that had been acknowledged for longer than clocks explain.
+    pub(super) acked_end: Option<SeqNumber>,
 }
 
 stored_struct!(Holes { list, forgotten, outlier, outlier_ack @ 2 });
 stored_struct!(Hole { start, end, opener, acked_us, predates_capture });
-stored_struct!(HoleOpener { time_us, ts_val, ip_id, ip_id_step });
-stored_struct!(CaptureLoss { count, bytes });
+stored_struct!(HoleOpener { time_us, ts_val, ip_id, ip_id_step, answers @ 4 });
+stored_struct!(CaptureLoss { count, bytes, acked_end @ 4 });
 
 impl HoleOpener {
     pub(super) fn of(segment: &Segment, previous_ip_id: u16) -> HoleOpener {
@@ -65,6 +69,7 @@ impl HoleOpener {
         HoleOpener {
             time_us: segment.short_time(),
             ts_val: segment.marks.any(Marks::TIMESTAMPS).then_some(segment.ts_val()),
+            answers: segment.flags.any(Flags::ACK).then(|| (segment.ack(), segment.ts_ecr())),
             ip_id: segment.ip_id,
             ip_id_step: if previous_ip_id == 0 { 0 } else { step },
         }
@@ -187,6 +192,9 @@ impl Holes {
                 break;
             }
             capture_loss.add_hole(hole);
+            if settled && hole.acked_us.is_some() && !hole.predates_capture {
+                capture_loss.acked_end = Some(hole.end);
+            }
             self.list.pop_front();
         }
         self.forgotten = self.forgotten.filter(|&end| !is_stale(end));

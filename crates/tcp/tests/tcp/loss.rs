@@ -397,6 +397,32 @@ fn a_dsack_above_a_hole_does_not_report_the_rest_of_its_sack_block() {
 }
 
 #[test]
+fn a_dsack_above_a_hole_reports_as_many_segments_as_it_is_long() {
+    for (reported, headers) in
+        [1, 2, 3].into_iter().flat_map(|count| ALL_HEADERS.map(|headers| (count, headers)))
+    {
+        let sent = (0..20).map(|at| data(100.0 + f64::from(at), at));
+        let again = [0, 3, 4, 5].map(|at| data(160.0 + f64::from(at), at));
+        let asks = ack(130.0, 0).sacking(1_100, 1_300, Marks::default());
+        let report = ack(175.0, 0).sacking(1_300, 3_000, Marks::DSACK).with(|own| own.mss = 100 * reported);
+        let sent = dressed(after_handshake(sent.chain(again).chain([asks, report, ack(176.0, 20)])), headers);
+        let (c2s, reported) = (record(&sent).c2s, u32::from(reported));
+        assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(reported), Some(4 - reported)));
+    }
+}
+
+#[test]
+fn a_dsack_of_repeats_that_there_was_no_room_for_marks_the_record() {
+    let flight = |ms: f64, step| (0..1_000).step_by(step).map(move |at| data(ms + f64::from(at) / 100.0, at));
+    let is_marked = |at: u32| {
+        let report = ack(400.0, 1_000).sacking(1_000 + 100 * at, 1_100 + 100 * at, Marks::DSACK);
+        let sent = after_handshake(flight(50.0, 1).chain(flight(300.0, 2)).chain([report]));
+        record(&sent).partial_reasons.contains(PartialReason::Overflow)
+    };
+    assert_eq!([0, 998].map(is_marked), [true, false]);
+}
+
+#[test]
 fn one_dsack_reports_all_the_segments_that_its_receiver_merged() {
     // The second size is that of the last segment, and the MSS is unknown if it is zero.
     for (mss, bytes, last_bytes) in
