@@ -153,6 +153,9 @@ fn read_sack(value: &[u8], segment: &mut Segment) {
         .first_chunk::<8>()
         .filter(|second| !below_ack && !before(start, be32(second, 0)) && !before(be32(second, 4), end));
     (segment.sack_start, segment.sack_end) = (start, holder.map_or(end, |second| be32(second, 4)));
+    if !segment.flags.any(Flags::SYN) {
+        segment.mss = holder.map_or(0, |_| end.wrapping_sub(start).try_into().unwrap_or(u16::MAX));
+    }
     segment.marks =
         segment.marks | if below_ack || holder.is_some() { Marks::SACK | Marks::DSACK } else { Marks::SACK };
 }

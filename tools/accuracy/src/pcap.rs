@@ -53,7 +53,7 @@ fn headers(Packet { key, segment }: &Packet) -> Vec<u8> {
 
 fn options(segment: &Segment) -> Vec<u8> {
     let mut options = Vec::new();
-    if segment.mss != 0 {
+    if segment.mss != 0 && segment.dsack_len().is_none() {
         options.extend([[2, 4], segment.mss.to_be_bytes()].as_flattened());
     }
     if segment.marks.any(Marks::TIMESTAMPS) {
@@ -64,8 +64,13 @@ fn options(segment: &Segment) -> Vec<u8> {
         // A block that lies within the second one is a D-SACK.
         let blocks = 1 + u8::from(segment.marks.any(Marks::DSACK));
         options.extend([1, 1, 5, 2 + 8 * blocks]);
-        let block = [segment.sack_start, segment.sack_end].map(u32::to_be_bytes);
-        options.extend(block.as_flattened().repeat(blocks.into()));
+        let (start, end) = (segment.sack_start, segment.sack_end);
+        let first_end = segment.dsack_len().map_or(end, |len| start.wrapping_add(len));
+        options.extend(
+            [start, first_end, start, end][..2 * usize::from(blocks)]
+                .iter()
+                .flat_map(|edge| edge.to_be_bytes()),
+        );
     }
     options
 }

@@ -300,6 +300,15 @@ fn a_block_below_the_ack_or_inside_the_next_is_a_dsack() {
 }
 
 #[test]
+fn a_dsack_inside_the_next_block_keeps_its_length() {
+    let len =
+        |blocks: &[(u32, u32)]| parse_ip(&ipv4(TCP, &tcp(&sack(blocks), 0))).unwrap().segment.dsack_len();
+    assert_eq!(len(&[(7000, 7500), (6000, 9000)]), Some(500));
+    assert_eq!(len(&[(7000, 90_000), (6000, 99_000)]), Some(65_535));
+    assert_eq!(len(&[(7000, 7500), (6000, 6500)]), None);
+}
+
+#[test]
 fn a_short_snap_length_keeps_the_counts_and_marks_the_options_unknown() {
     let options = join(&TIMESTAMPS, &sack(&[(6000, 6500), (7000, 7500)]));
     let bytes = ethernet(IPV4, &ipv4(TCP, &tcp(&options, 1400)));
