@@ -41,7 +41,6 @@ impl Name {
 #[derive(Clone, Copy)]
 pub struct Known {
     pub name: Name,
-    pub follows_syn: bool,
     pub is_stale: bool,
 }
 
@@ -116,7 +115,7 @@ impl Flows {
             let before = (direction.next_seq, direction.acks);
             direction.add(brief);
             let is_stale = before == (direction.next_seq, direction.acks);
-            return Some(Known { name: direction.name, follows_syn: direction.opened, is_stale });
+            return Some(Known { name: direction.name, is_stale });
         }
         if takes_new {
             self.open(flow, brief);

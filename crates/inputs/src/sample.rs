@@ -118,17 +118,16 @@ impl Sample {
             |packet, time_us| {
                 let known = self.flows.add(packet, time_us);
                 if let Some(sieve) = &mut sieve {
-                    let Known { name, follows_syn, is_stale } = if let Some(known) = known {
+                    let Known { name, is_stale } = if let Some(known) = known {
                         known
                     } else {
-                        Known { name: Name::of(&packet.flow), follows_syn: false, is_stale: false }
+                        Known { name: Name::of(&packet.flow), is_stale: false }
                     };
                     sieve.add(Sighted {
                         segment: packet.brief,
                         time_us,
                         name,
                         is_known: known.is_some(),
-                        follows_syn,
                         is_stale,
                     });
                 }

@@ -40,8 +40,6 @@ pub struct Sighting {
     /// It follows at once on what it answers or copies. An echo, or a direction's first packet at this
     /// tap, may come after any length of silence.
     pub is_prompt: bool,
-    /// See [`Sighted::follows_syn`].
-    pub follows_syn: bool,
 }
 
 pub struct Sieve {
@@ -100,10 +98,7 @@ impl Sieve {
         }
     }
 
-    fn note_numbers(
-        &mut self,
-        Sighted { ref segment, time_us, name, is_known, follows_syn, is_stale }: Sighted,
-    ) {
+    fn note_numbers(&mut self, Sighted { ref segment, time_us, name, is_known, is_stale }: Sighted) {
         let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, Numbers::of(segment));
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
         let is_distinct = segment.ip_id() != 0 || has_timestamps;
@@ -121,7 +116,6 @@ impl Sieve {
                     is_repeated: role == Role::Itself && is_stale && !is_distinct,
                     is_distinct,
                     is_prompt,
-                    follows_syn,
                 });
             }
         };
@@ -174,8 +168,6 @@ pub struct Sighted {
     pub name: Name,
     /// Its direction has had an earlier packet.
     pub is_known: bool,
-    /// One of those was a SYN, so it answers nothing that was sent before the capture.
-    pub follows_syn: bool,
     /// It sends and acknowledges no more than those.
     pub is_stale: bool,
 }

@@ -16,9 +16,6 @@ use crate::{EarlyEnd, Pipe, Reader, unreadable};
 /// A file is known by its length and this much of its start.
 const IDENTITY_BYTES: u64 = 1 << 20;
 
-/// A silence is not worth another reading if the tap would have had fewer frames in it.
-const LONG_SILENCE_FRAMES: u128 = 16;
-
 pub struct CapturedTap {
     pub name: String,
     /// In time order.
@@ -71,28 +68,6 @@ impl CapturedTap {
         let stated_us = self.files.first().and_then(|file| file.contents.stated_start_us(&self.interfaces));
         let from_us = stated_us.map_or(first_us, |stated_us| self.corrected(stated_us).min(first_us));
         CaptureSpan { from_us: if self.is_complete { 0 } else { from_us }, until_us: u64::MAX, first_us }
-    }
-
-    /// Its highest timestamp that is known beforehand, on the corrected clock.
-    pub(crate) fn last_us(&self) -> Option<u64> {
-        let orders = self.files.iter().map(|file| file.contents.order_of(&self.interfaces));
-        orders.filter(|order| order.frames > 0).map(|order| self.corrected(order.last_us)).max()
-    }
-
-    /// Whether a silence before its first frame or after its last is too long for clocks and for chance.
-    pub(crate) fn is_long_silence(&self, silence_us: u64, margin_us: u64) -> bool {
-        let Some((first_us, last_us)) = self.first_us().zip(self.last_us()) else { return false };
-        silence_us > margin_us
-            && u128::from(silence_us) * u128::from(self.frames().sum::<u64>())
-                >= LONG_SILENCE_FRAMES * u128::from(last_us.saturating_sub(first_us))
-    }
-
-    /// How many frames each of its files is known to have for it.
-    pub(crate) fn frames(&self) -> impl Iterator<Item = u64> {
-        self.files.iter().map(|file| {
-            let in_use = file.contents.in_use(&self.interfaces);
-            in_use.into_iter().map(|at| file.contents.interfaces[at].1.frames).sum()
-        })
     }
 
     pub(crate) fn corrected(&self, time_us: u64) -> u64 {

@@ -290,7 +290,7 @@ fn short_downloads(seconds: u16, segments: u32) -> Vec<Frame> {
 #[track_caller]
 fn assert_step_spoils_no_whole_record(a: &[Frame], b: &[Frame], at_s: i64, step_us: i64) {
     let counts = |b: &[Frame]| {
-        let run = Folder::of(&[("a", pcap(a)), ("b", pcap(b))]).run("a b");
+        let run = Folder::of(&[("a", pcap(a)), ("b", pcap(b))]).run("--complete a b");
         let whole = run.records.iter().filter(|record| record.partial_scope().is_none());
         std::collections::HashSet::<_>::from_iter(
             whole.map(|record| (record.c2s.packets, record.s2c.packets)),
@@ -334,6 +334,17 @@ fn a_step_that_hides_in_a_usual_silence_of_a_large_capture_is_a_gap() {
     let frames = bursts();
     for step_us in [-5 * SECOND, 5 * SECOND] {
         assert_step_spoils_no_whole_record(&frames, &shifted(&frames, 1000), 215, step_us);
+    }
+}
+
+#[test]
+fn a_long_step_that_spoils_under_a_tenth_of_a_small_capture_is_a_gap() {
+    let one = |at: u16| download(2_000 + at, i64::from(at) * SECOND, 1, 1000);
+    let frames = Vec::from_iter((0..2000).flat_map(one));
+    for (a, b) in [split(&frames), (frames.clone(), shifted(&frames, 1000))] {
+        for (at_s, step_s) in [(100, 30), (1900, 30), (1900, 5), (100, 700)] {
+            assert_step_spoils_no_whole_record(&a, &b, at_s, step_s * SECOND);
+        }
     }
 }
 
@@ -389,7 +400,7 @@ fn a_first_answer_that_a_retransmission_explains_is_no_step() {
     // Its original passed the ACK's tap, or came before the captures.
     for seen in [&first[..5], &first[4..5]] {
         assert_spares_bystanders(&run_sorted(&[seen, &a], &[&resent, &b]), |record| {
-            record.client.port() == 1
+            [record.client, record.server].iter().any(|end| end.port() == 1)
         });
     }
 }
@@ -416,11 +427,14 @@ fn steady() -> (Vec<Frame>, Vec<Frame>) {
     split(&frames)
 }
 
+fn whole(run: &Run) -> impl Iterator<Item = &Record> {
+    run.records.iter().filter(|record| record.partial_reasons.is_empty())
+}
+
 fn assert_whole_records_have_both_sides(run: &Run) {
     // The first and the last second have connections that are cut in two.
     let inner_us = (START_US + SECOND) as u64..(START_US + 139 * SECOND) as u64;
-    let whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
-    let mut whole = whole.filter(|record| inner_us.contains(&record.first_seen_us)).peekable();
+    let mut whole = whole(run).filter(|record| inner_us.contains(&record.first_seen_us)).peekable();
     assert!(whole.peek().is_some());
     let is_right = |record: &Record| {
         (record.c2s.packets, record.s2c.packets) == (43, 43)
@@ -430,7 +444,7 @@ fn assert_whole_records_have_both_sides(run: &Run) {
 }
 
 #[test]
-fn a_clock_that_is_slewed_after_the_start_is_a_gap_though_the_captures_end_together() {
+fn a_clock_that_is_slewed_after_the_start_marks_its_records_though_the_captures_end_together() {
     let (a, mut b) = steady();
     b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US - 90 * SECOND).max(0) / 12);
     let folder = Folder::of(&[("a", pcap(&during(&a, 0..140))), ("b", pcap(&during(&b, 0..140)))]);
@@ -449,6 +463,10 @@ fn an_offset_is_found_in_captures_that_were_cut_by_their_own_clocks() {
 fn burst(from_us: i64, connections: u16) -> (Vec<Frame>, Vec<Frame>) {
     let one = |at: u16| download(30_000 + at, from_us + i64::from(at) * 1000, 10, 5_000);
     split(&Vec::from_iter((0..connections).flat_map(one)))
+}
+
+fn is_of_burst(record: &Record) -> bool {
+    record.client.port() >= 30_000
 }
 
 fn run_sorted(a: &[&[Frame]], b: &[&[Frame]]) -> Run {
@@ -474,12 +492,15 @@ fn assert_left_alone(run: &Run) {
     assert!(!run.partial().contains(&true), "a record is partial");
 }
 
-/// No clock is corrected and no tap is missing. A record that `may_be_marked` is whole or `ambiguous`, and the others
-/// are whole.
+/// No clock is corrected and no tap has a gap. Only a record that `may_be_marked` is `ambiguous`.
 fn assert_spares_bystanders(run: &Run, may_be_marked: impl Fn(&Record) -> bool) {
     assert_eq!(run.offsets_us, [0, 0]);
     for record in &run.records {
-        let is_allowed = |reason| reason == PartialReason::Ambiguous && may_be_marked(record);
+        let is_allowed = |reason| match reason {
+            PartialReason::Ambiguous => may_be_marked(record),
+            // The captures begin and end apart.
+            _ => [PartialReason::Unwatched, PartialReason::AfterGap].contains(&reason),
+        };
         assert!(record.partial_reasons.iter().all(is_allowed), "{record:?}");
     }
 }
@@ -488,7 +509,7 @@ fn assert_spares_bystanders(run: &Run, may_be_marked: impl Fn(&Record) -> bool) 
 fn what_a_failover_resends_past_another_tap_is_no_offset() {
     let ((a, b), (acks, mut segments)) = (unrelated(), burst(100 * SECOND, 400));
     segments.retain(|frame| frame.wire_len > 1000);
-    assert_left_alone(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]));
+    assert_spares_bystanders(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]), is_of_burst);
 }
 
 #[test]
@@ -503,7 +524,7 @@ fn probes_that_are_repeated_past_another_tap_are_no_offset() {
 #[test]
 fn a_burst_of_retransmissions_is_no_gap_between_taps_that_share_traffic() {
     let ((a, b), (acks, segments)) = (steady(), burst(100 * SECOND, 3000));
-    assert_left_alone(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]));
+    assert_spares_bystanders(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]), is_of_burst);
 }
 
 #[test]
@@ -520,31 +541,24 @@ fn a_long_queue_between_taps_in_series_is_no_gap() {
     assert_spares_bystanders(&run_sorted(&[&a], &[&b]), is_queued);
 }
 
-/// An open bug: see journal/bugs/clocks-compared-only-at-the-start.md.
 #[test]
-#[should_panic(expected = "a whole record is wrong")]
-fn a_clock_that_is_wrong_for_under_half_a_minute_is_a_gap() {
+fn a_clock_that_is_wrong_for_under_half_a_minute_marks_its_records() {
     let (a, mut b) = steady();
     b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US - 112 * SECOND).max(0) / 10);
     assert_whole_records_have_both_sides(&run_sorted(&[&during(&a, 0..140)], &[&during(&b, 0..140)]));
 }
 
-/// Likewise.
 #[test]
-#[should_panic(expected = "a whole record is wrong")]
 fn an_offset_is_found_between_taps_that_share_traffic_only_for_a_while() {
     let ((a, b), (acks, segments)) = (unrelated(), burst(100 * SECOND, 400));
     let mut run = run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]);
-    run.records.retain(|record| record.client.port() >= 30_000);
+    run.records.retain(is_of_burst);
     let is_right = |record: &Record| record.last_seen_us - record.first_seen_us < 2_000_000;
-    let mut whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
-    assert!(whole.all(is_right), "a whole record is wrong");
+    assert!(whole(&run).all(is_right), "a whole record is wrong");
 }
 
-/// Likewise.
 #[test]
-#[should_panic(expected = "a whole record is wrong")]
-fn a_slew_between_taps_in_series_that_show_one_direction_is_a_gap() {
+fn a_slew_between_taps_in_series_that_show_one_direction_marks_its_records() {
     let a = steady().0;
     let mut b = a.clone();
     for frame in &mut b {
@@ -553,16 +567,13 @@ fn a_slew_between_taps_in_series_that_show_one_direction_is_a_gap() {
     }
     let run = run_sorted(&[&during(&a, 0..140)], &[&during(&b, 0..140)]);
     let is_right = |record: &Record| record.last_seen_us - record.first_seen_us < 2_000_000;
-    let mut whole = run.records.iter().filter(|record| record.missing_taps.is_empty());
-    assert!(whole.all(is_right), "a whole record is wrong");
+    assert!(whole(&run).all(is_right), "a whole record is wrong");
 }
 
-/// An open bug: see journal/bugs/false-offsets-from-a-failover.md.
 #[test]
-#[should_panic(expected = "a record is partial")]
 fn retransmissions_past_another_tap_that_go_on_for_a_minute_are_no_gap() {
     let one = |at: u16| download(30_000 + at, 70 * SECOND + i64::from(at) * 20_000, 40, 5_000);
     let ((a, b), (acks, mut segments)) = (steady(), split(&Vec::from_iter((0..3000).flat_map(one))));
     segments.retain(|frame| frame.wire_len > 1000);
-    assert_left_alone(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]));
+    assert_spares_bystanders(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]), is_of_burst);
 }

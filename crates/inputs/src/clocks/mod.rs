@@ -1,22 +1,22 @@
 //! Finds taps whose clocks are off, from the traffic that they share with others.
 //!
 //! A reply cannot precede the packet that it answers, and a packet cannot reach a tap before it has passed
-//! the one upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's.
+//! the one upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's. A connection that
+//! contradicts the corrected clocks marks itself, as it does in a live feed.
 
-mod discord;
 mod far_ties;
 mod network;
 mod pair;
 mod senders;
 mod steps;
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
 use rayon::prelude::*;
 
-use self::network::{Network, Offset};
+use self::network::Network;
 use self::pair::{Comparison, Delays};
 pub use self::steps::{StepFinder, Steps};
 use crate::early::{self, Attempt, Early, EarlyReader};
@@ -40,6 +40,8 @@ const MIN_SIGHTINGS: usize = 1 << 10;
 const MAX_SIGHTINGS: usize = 1 << 13;
 /// No sample thins out so few frames, each of which has up to five sightings.
 const FIRST_FRAMES: u64 = MIN_SIGHTINGS as u64 / 5;
+/// A step this long can part a connection's sightings by more than the idle timeout.
+const LONG_STEP_US: u64 = 10_000_000;
 
 /// Sets the offset of each tap that needs one, and returns what `reader` made of each.
 pub fn align<R: EarlyReader>(
@@ -58,7 +60,10 @@ pub fn align<R: EarlyReader>(
     };
     let (mut samples, early): (Vec<_>, _) = taps.par_iter().map(first_look).unzip();
     let mut network = compare_until_tied(taps, &mut samples, max_sightings, tolerance_us);
-    let wholes = samples.iter().any(|sample| !sample.is_whole).then(|| sample_to_ends(taps));
+    let has_long_silence = samples.iter().any(|sample| sample.longest_silence_us > LONG_STEP_US);
+    let needs_wholes = has_long_silence || !network.is_connected();
+    let mut wholes =
+        (needs_wholes && samples.iter().any(|sample| !sample.is_whole)).then(|| sample_to_ends(taps));
     if let Some(wholes) = wholes.as_ref().filter(|_| !network.is_connected()) {
         // An offset that is longer than the starts leaves them nothing in common.
         let starts_us = Vec::from_iter(samples.iter().map(far_ties::span_us));
@@ -80,14 +85,6 @@ pub fn align<R: EarlyReader>(
             seconds(offset.error_us.unsigned_abs()),
         );
     }
-    for (a, b) in network.conflicts() {
-        tracing::warn!(
-            "the clocks of taps {} and {} differ by more than max-skew, and no one offset fits; all records are partial",
-            names[a],
-            names[b]
-        );
-        [a, b].into_iter().for_each(|at| taps[at].gaps.push(0..u64::MAX));
-    }
     for at in 0..taps.len() {
         taps[at].step_finder = StepFinder::new(
             &taps[at],
@@ -96,15 +93,27 @@ pub fn align<R: EarlyReader>(
             tolerance_us,
         );
     }
-    if network.conflicts().next().is_none() {
-        mark_discord(taps, &samples, wholes, &network, &offsets, tolerance_us);
+    let mut conflicts = BTreeSet::from_iter(network.conflicts());
+    if has_long_silence {
+        // A thinned sample may have kept nothing of the few frames before a step.
+        let first =
+            |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, FIRST_FRAMES, MIN_SIGHTINGS);
+        conflicts.extend(long_steps(&taps.par_iter().map(first).collect::<Vec<_>>()));
+        conflicts.extend(long_steps(&samples));
+        if let Some(wholes) = &mut wholes {
+            wholes.par_iter_mut().zip(&*taps).for_each(|(sample, tap)| undo_steps(sample, tap));
+            conflicts.extend(long_steps(wholes));
+        }
+    }
+    for (a, b) in conflicts {
+        tracing::warn!(
+            "the clocks of taps {} and {} differ by more than max-skew, and no one offset fits; all records are partial",
+            names[a],
+            names[b]
+        );
+        [a, b].into_iter().for_each(|at| taps[at].gaps.push(0..u64::MAX));
     }
     early
-}
-
-/// Round trips and clocks explain a shorter difference between two taps.
-fn margin_us(tolerance_us: u64) -> u64 {
-    tolerance_us.max(1_000_000)
 }
 
 fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {
@@ -112,63 +121,24 @@ fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {
     taps.par_iter().map(|tap| Sample::take(0, &tap.files, &tap.interfaces, u64::MAX, max_sightings)).collect()
 }
 
-/// Makes gaps of the times at which corrected clocks disagree. Small captures have no `wholes`, and are sampled again more
-/// finely if they end apart, as after a step.
-fn mark_discord(
-    taps: &mut [CapturedTap],
-    samples: &[Sample],
-    wholes: Option<Vec<Sample>>,
-    network: &Network,
-    offsets: &[Option<Offset>],
-    tolerance_us: i64,
-) {
-    let find = |samples: &[Sample]| Vec::from_iter(discord::find(samples, offsets, tolerance_us));
-    let latest_us = taps.iter().filter_map(CapturedTap::last_us).max().unwrap_or(0);
-    let ends_apart = |tap: &CapturedTap| {
-        tap.last_us()
-            .is_some_and(|last_us| tap.is_long_silence(latest_us - last_us, margin_us(tolerance_us as u64)))
-    };
-    let mut found = find(samples);
-    let has_long_silence = |sample: &Sample| sample.longest_silence_us > margin_us(tolerance_us as u64);
-    let may_hide = wholes.is_some() && samples.iter().any(has_long_silence);
-    let may_step = may_hide || taps.iter().any(ends_apart);
-    // Without a sign of a step, a failover or a queue is the likelier cause of all but a lasting disagreement.
-    let find_in_wholes = |wholes: &[Sample]| {
-        let mut found = find(wholes);
-        if !may_step && !found.is_empty() {
-            let lasting = discord::lasting(wholes, offsets, tolerance_us);
-            found.retain(|&((a, b), _)| network.ties(a, b) && lasting.contains(&(a, b)));
+/// The pairs of taps whose delays differ by a long step, which one of their silences could hide. No connection can
+/// mark itself then, since each tap's share of it may be a record of its own.
+fn long_steps(samples: &[Sample]) -> Vec<(usize, usize)> {
+    let mut extremes_us = BTreeMap::new();
+    for_each_match(samples, |(from, first), (to, second)| {
+        let delay_us = second.time_us as i64 - first.time_us as i64;
+        let (least_us, most_us) = extremes_us.entry((from, to)).or_insert((i64::MAX, i64::MIN));
+        *least_us = delay_us.min(*least_us);
+        if second.is_prompt {
+            *most_us = delay_us.max(*most_us);
         }
-        found
-    };
-    if let Some(mut wholes) = wholes.or_else(|| may_step.then(|| sample_to_ends(taps)))
-        && !find_in_wholes(&wholes).is_empty()
-    {
-        wholes.par_iter_mut().zip(&*taps).for_each(|(sample, tap)| undo_steps(sample, tap));
-        found.extend(find_in_wholes(&wholes));
-    }
-    if samples.iter().any(has_long_silence) {
-        // A thinned sample may have kept nothing of the few frames before a step.
-        let take =
-            |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, FIRST_FRAMES, MIN_SIGHTINGS);
-        let mut firsts = find(&taps.par_iter().map(take).collect::<Vec<_>>());
-        firsts.retain_mut(|(_, spans_us)| {
-            spans_us.retain(|span_us| span_us.start == 0 && span_us.end < u64::MAX);
-            !spans_us.is_empty()
-        });
-        found.extend(firsts);
-    }
-    let mut warned = HashSet::new();
-    for ((a, b), spans_us) in found {
-        if warned.insert((a, b)) {
-            tracing::warn!(
-                "the clocks of taps {} and {} differ by more than max-skew for part of the time, whose records are partial",
-                taps[a].name,
-                taps[b].name
-            );
-        }
-        [a, b].into_iter().for_each(|at| taps[at].gaps.extend(spans_us.iter().cloned()));
-    }
+    });
+    extremes_us.retain(|&(from, to), (least_us, most_us)| {
+        let silence_us = samples[from].longest_silence_us.max(samples[to].longest_silence_us);
+        u64::try_from(most_us.saturating_sub(*least_us))
+            .is_ok_and(|step_us| (LONG_STEP_US..silence_us + silence_us / 10).contains(&step_us))
+    });
+    extremes_us.into_keys().map(|(from, to)| (from.min(to), from.max(to))).collect()
 }
 
 fn undo_steps(sample: &mut Sample, tap: &CapturedTap) {
