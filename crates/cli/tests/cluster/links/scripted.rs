@@ -304,6 +304,36 @@ fn a_deleted_summary_hides_no_later_death_and_one_that_it_may_hide_is_noted() {
 }
 
 #[test]
+fn a_links_rate_of_loss_is_of_its_segments_however_many_bare_acks_cross_it() {
+    for acks in [0, 1, 40] {
+        let (mut captures, mut uploaded) = (Captures::new(), 1);
+        let mut flow = captures.flow(30, SERVER);
+        flow.handshake(BACK);
+        for index in 0..99 {
+            flow.at(31 + index);
+            if index == 50 {
+                flow.server(&["a"], ACK, 1 + 100 * index, uploaded, 100).now_us += 300_000;
+            }
+            flow.server(BACK.s2c, ACK, 1 + 100 * index, uploaded, 100).client(
+                BACK.c2s,
+                ACK,
+                uploaded,
+                101 + 100 * index,
+            );
+            for _ in 0..acks {
+                flow.send(flow.ends, BACK.c2s, ACK, [uploaded, 101 + 100 * index], 100);
+                uploaded += 100;
+                flow.server(BACK.s2c, ACK, 101 + 100 * index, uploaded, 0);
+            }
+        }
+        let rows = report(&captures.analyze().path().join("sink"), "loss --by link");
+        let figures =
+            ["packets", "segments", "lost_pct"].map(|column| rows[0][column].parse::<f64>().unwrap());
+        assert_eq!(figures, [f64::from(101 + 99 * acks), 100.0, 1.0]);
+    }
+}
+
+#[test]
 fn stalls_that_are_few_or_apart_or_of_one_receiver_are_loss_and_no_death() {
     for (starts, has_one_client) in
         [(&[95][..], false), (&[95, 95], false), (&[95, 110, 125], false), (&[95; 3], true)]

@@ -1,13 +1,13 @@
 //! What a direction met on each of its links since it was last booked.
 
-use crosstap_packet::Side;
+use crosstap_packet::{Flags, Segment, Side};
 use crosstap_record::{Fate, Passage, Passages};
 
 use super::Vantages;
 use super::loss_between::Link;
 use super::route::Hop;
 use crate::connection::HalfConnection;
-use crate::seq::{SeqNumber, ShortTime};
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::{Connection, Rules};
 
 /// A mirror port drops fewer packets in a row than this while it still works.
@@ -97,6 +97,14 @@ impl Moment<'_> {
 }
 
 impl Vantages {
+    /// Takes in a packet that is no copy.
+    #[inline(always)]
+    pub fn count_segment(&mut self, segment: &Segment) {
+        // Lost SYNs are booked on no link.
+        let is_segment = segment.span() > 0 && !segment.flags.any(Flags::SYN);
+        self.segments = self.segments.saturating_add(is_segment.into());
+    }
+
     fn passages(&self, hops: &[Hop], moment: &Moment, direction: BookedDirection) -> Passages {
         let passage = |hop: &Hop| Passage {
             is_guessed: hop.is_guessed,
@@ -107,13 +115,16 @@ impl Vantages {
         let mut passages: Passages = hops.iter().map(passage).collect();
         self.add_losses(hops, moment, direction, &mut passages);
         let reaches_last_tap = hops.last().is_some_and(|hop| !hop.down.is_cut_off());
-        let mut packets = direction.packets;
+        let mut counts = [direction.packets, direction.packets.min(self.segments.into())];
         for passage in &mut passages[..hops.len()] {
-            (passage.packets, passage.segments) = (packets, packets);
+            [passage.packets, passage.segments] = counts;
             match passage.fate {
                 Fate::Stopped { .. } if reaches_last_tap => passage.fate = Fate::Bypassed,
-                Fate::Stopped { .. } => packets = 0,
-                _ => packets = packets.saturating_sub(passage.lost.max(0).cast_unsigned().into()),
+                Fate::Stopped { .. } => counts = [0; 2],
+                _ => {
+                    counts =
+                        counts.map(|count| count.saturating_sub(passage.lost.max(0).cast_unsigned().into()))
+                }
             }
         }
         for entry in self.link_losses() {
@@ -154,6 +165,7 @@ impl Vantages {
     }
 
     fn mark_booked(&mut self, passages: &[Passage], last_us: ShortTime) {
+        self.segments = 0;
         self.list.iter_mut().for_each(|vantage| vantage.timing.mark_booked());
         for passage in passages.iter().filter(|passage| passage.lost != 0 || passage.is_of_stall()) {
             let is_cut_off = self.on_route().any(|(_, own)| own.tap == passage.down && own.is_cut_off());

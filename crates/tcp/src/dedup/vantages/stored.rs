@@ -39,11 +39,13 @@ impl Vantages {
         let [mark, age] = self.probe.lanes(sender.last_us);
         let parts = u8::from(self.duplicates.is_some())
             | u8::from(self.extras.is_some()) << 1
-            | u8::from(self.joining_packet.is_some()) << 2;
+            | u8::from(self.joining_packet.is_some()) << 2
+            | u8::from(copies_high != 0) << 3;
         let shape =
             u32::from_le_bytes([self.list.len() as u8, self.series_score.0.cast_unsigned(), parts, 0]);
         let joining = self.joining_packet.map_or(0, Fingerprint::bits);
-        flat.groups.push([copies, bytes, copies_high, bytes_high, mark, age, shape, joining]);
+        flat.groups.push([copies, bytes, self.segments, bytes_high, mark, age, shape, joining]);
+        (copies_high != 0).then(|| copies_high.put(&mut flat.rare));
         self.duplicates.iter().for_each(|duplicates| duplicates.put(&mut flat.rare));
         self.extras.iter().for_each(|extras| extras.put(&mut flat.rare));
         for vantage in &self.list {
@@ -52,9 +54,14 @@ impl Vantages {
     }
 
     pub fn unflatten(sender: &HalfConnection, input: &mut FlatReader) -> Option<Vantages> {
-        let [copies, bytes, copies_high, bytes_high, mark, age, shape, joining] = input.group();
+        let [copies, bytes, third, bytes_high, mark, age, shape, joining] = input.group();
         let [count, score, parts, _] = shape.to_le_bytes();
+        let (copies_high, segments) = match input.rare.version {
+            ..=3 => (third, 0),
+            _ => (if parts & 8 != 0 { u32::get(&mut input.rare)? } else { 0 }, third),
+        };
         Some(Vantages {
+            segments,
             copies: join(copies, copies_high),
             copied_bytes: join(bytes, bytes_high),
             duplicates: input.rare_if(parts & 1 != 0)?,
@@ -74,7 +81,17 @@ impl Vantages {
         let probe =
             if input.version == 1 { Probe::default() } else { Probe::get_old(sender.last_us, input)? };
         let list = (0..u8::get(input)?).map(|_| get_old_vantage(sender, input)).collect::<Option<_>>()?;
-        Some(Vantages { copies, copied_bytes, list, duplicates, extras, series_score, joining_packet, probe })
+        Some(Vantages {
+            copies,
+            copied_bytes,
+            list,
+            duplicates,
+            extras,
+            series_score,
+            joining_packet,
+            probe,
+            segments: 0,
+        })
     }
 }
 
