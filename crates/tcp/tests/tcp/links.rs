@@ -253,6 +253,27 @@ fn a_flight_that_is_retransmitted_over_a_backup_was_lost_on_the_dead_link() {
 }
 
 #[test]
+fn a_dead_link_keeps_its_loss_when_a_detour_with_more_hops_replaces_it() {
+    let recovery = (10..22).flat_map(|index| through(sent(19_000.0 + f64::from(index), index), &[C]));
+    let recovery = [recovery.chain([ack(19_100.0, 22)]).collect(), flow(20_000.0, 22, &[C], None)].concat();
+    let detoured = |own: Sighting| own.with(|segment| segment.ttl -= if own.tap == C { 3 } else { 0 });
+    for offset_ms in OFFSETS_MS {
+        let recovery = Vec::from_iter(shifted(&recovery, C, offset_ms).into_iter().map(detoured));
+        let (booked, record) = book(Side::Low, &[shifted(&start(&[C]), C, offset_ms), stall(&[]), recovery]);
+        assert_eq!(losses(&booked), [((A, C), 17)], "{offset_ms}");
+        assert!(matches!(booked[2][..], [Passage { fate: Fate::Crossed { .. }, .. }]), "{booked:?}");
+        assert_eq!((record.c2s.lost_between, record.c2s.lost_after_tap), (Some((A, C)), Some(0)));
+    }
+}
+
+#[test]
+fn a_link_keeps_its_direction_while_a_lower_ttl_has_reached_only_its_first_tap() {
+    let longer = Vec::from_iter(stall(&[]).into_iter().map(|own| own.with(|segment| segment.ttl -= 3)));
+    let (booked, record) = book(Side::Low, &[start(&[C]), longer[..1].to_vec(), longer[1..].to_vec()]);
+    assert_eq!((losses(&booked), record.c2s.lost_between), (vec![((A, C), 5)], Some((A, C))));
+}
+
+#[test]
 fn retries_of_what_has_crossed_a_link_are_not_its_loss_once_the_route_has_left_it() {
     for further in [&[][..], &[D]] {
         let retries = TIMEOUTS_MS.into_iter().flat_map(|ms| through(sent(1_050.0 + ms, 10), further));

@@ -157,6 +157,8 @@ fn what_a_proxy_with_its_own_ttl_resends_was_lost_after_the_taps() {
     for ((upload, offset_ms), sets_all) in
         cases(&[26, 27, 50]).flat_map(|case| [true, false].map(|all| (case.clone(), all)))
     {
+        // A slow clock shows the first packet of so short an upload only after the other tap has shown the last.
+        let upload = Upload { rtt_ms: if sets_all { 12.0 } else { 40.0 }, ..upload };
         let mut next = 0;
         let record = seen(&upload, offset_ms, |packet| {
             let segment = packet.sighting.segment;
@@ -263,5 +265,45 @@ fn behind_two_sprayed_layers_the_packets_are_right_or_the_record_is_marked() {
             record.c2s.packets,
             record.s2c.packets
         );
+    }
+}
+
+#[test]
+fn a_detour_that_comes_only_after_a_silence_leaves_the_loss_on_the_link() {
+    let tries = [0.1, 1.0, 3.0, 7.0, 15.0, 45.0].map(|second| data(second * 1_000.0, 1));
+    let sent = after_handshake([data(50.0, 0), ack(60.0, 1), ack(45_100.0, 2)].into_iter().chain(tries));
+    for headers in ALL_HEADERS {
+        let mut sightings = dressed(sent.clone(), headers);
+        let is_through = |own: &&Sighting| own.tap == A && !(90.0..44_000.0).contains(&own.ms());
+        let behind = sightings
+            .iter()
+            .filter(is_through)
+            .map(|own| with_hops(own.routed(C, 1.0), if own.ms() > 90.0 { 2 } else { 0 }));
+        sightings.extend(Vec::from_iter(behind));
+        let found = Vec::from_iter(
+            records(&sightings).iter().map(|piece| (losses(&piece.c2s), piece.c2s.lost_between)),
+        );
+        assert_eq!(found, [4, 1].map(|lost| ([Some(0), Some(lost), Some(0)], Some((A, C)))), "{headers:?}");
+    }
+}
+
+#[test]
+fn another_ttl_beyond_a_firewall_that_shifts_the_numbers_changes_no_count() {
+    for (upload, offset_ms) in cases(&[26, 27, 50]) {
+        let with_more_hops = |more: i8| {
+            seen(&upload, offset_ms, |packet| {
+                let mut sightings = packet.along(route(SERIES, packet), 1);
+                for (at, Sighting { tap, segment }) in sightings.iter_mut().enumerate() {
+                    let number = if packet.is_clients() { &mut segment.ack } else { &mut segment.seq };
+                    *number += if *tap == C && *number != 0 { 1_234_567_890 } else { 0 };
+                    let is_detoured = at == 1 && packet.sighting.ms() > upload.sent_ms(27);
+                    segment.ttl = segment.ttl.wrapping_add_signed(if is_detoured { -more } else { 0 });
+                }
+                sightings
+            })
+        };
+        let record = with_more_hops(2);
+        assert_eq!(record.c2s.lost_between_taps, Some(3), "{upload:?} {offset_ms}");
+        assert_eq!(counts(record), counts(with_more_hops(0)), "{upload:?} {offset_ms}");
     }
 }

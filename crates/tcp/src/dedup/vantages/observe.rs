@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Marks, Segment, TapId};
 
 use super::stall::Progress;
 use super::{Vantage, Vantages};
-use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
+use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber};
 use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, fits_timer};
@@ -171,9 +171,13 @@ impl HalfConnection {
         } else if let repeats @ 1.. = vantages.list[at].repeats().saturating_sub(repeats_before) {
             vantages.note_repeats(at, segment, repeats, counted, context);
         }
-        // A retransmission may come from a proxy between the taps, so it starts no probe.
-        if vantages.in_series() && is_ordinary(segment) && !(counted && sighting.coverage.repeated > 0) {
-            vantages.probe.time(&mut vantages.list, at, segment, fingerprint, counted, context.lag_us);
+        if vantages.in_series()
+            && segment.flags.any(Flags::ACK)
+            && !segment.flags.any(Flags::SYN | Flags::RST)
+        {
+            // A retransmission may come from a proxy between the taps, so it starts no probe.
+            let is_first = counted && sighting.coverage.repeated == 0;
+            vantages.probe.time(&mut vantages.list, at, segment, fingerprint, is_first, context.lag_us);
         }
         if counted {
             let progress = Progress::of(&sighting, self, context);

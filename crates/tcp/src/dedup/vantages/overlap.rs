@@ -5,17 +5,20 @@
 
 use crosstap_packet::Segment;
 
+use super::Vantages;
+use super::observe::PlacedSighting;
+use crate::connection::HalfConnection;
 use crate::sequence::SequenceCounters;
 use crate::stored::{Stored, stored_struct};
 
 /// What one vantage has repeated of the others' bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(super) struct Overlap {
-    pub(super) vantage: u8,
+    vantage: u8,
     /// One of the packets is that with which another vantage joined, and this one has skipped nothing since.
     pub(super) has_joining_packet: bool,
-    pub(super) packets: u32,
-    pub(super) bytes: u64,
+    packets: u32,
+    bytes: u64,
     retransmissions: u32,
     repeats: u32,
     spurious: u32,
@@ -34,25 +37,69 @@ stored_struct!(Overlap {
 });
 
 impl Overlap {
-    pub(super) fn at(vantage: usize) -> Overlap {
-        Overlap { vantage: vantage as u8, ..Overlap::default() }
-    }
-
     /// Adds a segment that has raised the direction's counts from `before` to `after`.
     pub(super) fn add(&mut self, segment: &Segment, before: SequenceCounters, after: SequenceCounters) {
         self.packets = self.packets.saturating_add(1);
         self.bytes = self.bytes.saturating_add(segment.len.into());
-        self.retransmissions += after.retransmissions - before.retransmissions;
-        self.repeats += after.repeats - before.repeats;
-        self.spurious += after.spurious - before.spurious;
-        self.retransmitted_bytes += after.retransmitted_bytes - before.retransmitted_bytes;
+        self.retransmissions =
+            self.retransmissions.saturating_add(after.retransmissions.saturating_sub(before.retransmissions));
+        self.repeats = self.repeats.saturating_add(after.repeats.saturating_sub(before.repeats));
+        self.spurious = self.spurious.saturating_add(after.spurious.saturating_sub(before.spurious));
+        self.retransmitted_bytes = self
+            .retransmitted_bytes
+            .saturating_add(after.retransmitted_bytes.saturating_sub(before.retransmitted_bytes));
+    }
+}
+
+impl Vantages {
+    pub(super) fn overlap_at(&self, at: usize) -> Option<Overlap> {
+        self.extras.as_ref()?.overlap.filter(|overlap| usize::from(overlap.vantage) == at)
     }
 
-    pub(super) fn take_back(&self, counters: &mut SequenceCounters) {
-        counters.retransmissions = counters.retransmissions.saturating_sub(self.retransmissions);
-        counters.repeats = counters.repeats.saturating_sub(self.repeats);
-        counters.spurious = counters.spurious.saturating_sub(self.spurious);
-        counters.retransmitted_bytes = counters.retransmitted_bytes.saturating_sub(self.retransmitted_bytes);
-        counters.repeated_bytes = counters.repeated_bytes.saturating_sub(self.bytes);
+    /// Takes in a sighting that has just been scored, and returns whether it belongs to the overlap. Once the vantages
+    /// are in series, the overlap becomes copies.
+    pub(super) fn note_overlap(
+        &mut self,
+        sighting: &PlacedSighting,
+        carries_on: bool,
+        is_match: bool,
+        sender: &mut HalfConnection,
+    ) -> bool {
+        if self.in_series() {
+            if let Some(overlap) = self.extras.as_ref().and_then(|extras| extras.overlap) {
+                self.take_back(overlap, sender);
+            }
+            return false;
+        }
+        let (own, is_joining_packet) =
+            (self.overlap_at(sighting.at), self.joining_packet == Some(sighting.fingerprint));
+        let overlaps = (sighting.segment.len > 0 && !sighting.is_new())
+            && (is_joining_packet || (is_match && (carries_on || own.is_some())));
+        if let Some(mut own) =
+            own.or(overlaps.then(|| Overlap { vantage: sighting.at as u8, ..Overlap::default() }))
+        {
+            let has_skipped = sighting.segment.len > 0 && !carries_on;
+            own.has_joining_packet =
+                (own.has_joining_packet && !has_skipped) || (overlaps && is_joining_packet);
+            self.edit_extras(|extras| extras.overlap = Some(own));
+        }
+        overlaps
+    }
+
+    fn take_back(&mut self, overlap: Overlap, sender: &mut HalfConnection) {
+        sender.stream.edit_counters(|counters| {
+            counters.retransmissions = counters.retransmissions.saturating_sub(overlap.retransmissions);
+            counters.repeats = counters.repeats.saturating_sub(overlap.repeats);
+            counters.spurious = counters.spurious.saturating_sub(overlap.spurious);
+            counters.retransmitted_bytes =
+                counters.retransmitted_bytes.saturating_sub(overlap.retransmitted_bytes);
+            counters.repeated_bytes = counters.repeated_bytes.saturating_sub(overlap.bytes);
+        });
+        self.copies = self.copies.wrapping_add(overlap.packets.into());
+        self.copied_bytes = self.copied_bytes.wrapping_add(overlap.bytes);
+        self.list
+            .iter_mut()
+            .for_each(|own| own.pending_copies = own.pending_copies.saturating_sub(overlap.packets));
+        self.edit_extras(|extras| extras.overlap = None);
     }
 }

@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use crosstap_packet::{Flags, Segment};
 use smallvec::SmallVec;
 
+use super::delay::Probe;
 use super::loss_between::{Link, filled_behind};
 use super::observe::PlacedSighting;
 use super::{Vantage, Vantages};
@@ -91,7 +92,7 @@ impl Vantages {
             && self.join().is_none()
         {
             if first.active && second.active && self.in_series() && first.tap != second.tap {
-                let votes = upstream_votes(first, second, peer);
+                let votes = self.upstream_votes(first, second, peer);
                 let (up, down, at) =
                     if votes < 0 { (second, first, [1, 0]) } else { (first, second, [0, 1]) };
                 hops.push(Hop { up, down, at, is_guessed: votes == 0 });
@@ -99,14 +100,15 @@ impl Vantages {
             return hops;
         }
         let mut chain: SmallVec<[_; 4]> = self.on_route().filter(|_| self.in_series()).collect();
-        let votes =
-            |own| self.on_route().map(|(_, other)| upstream_votes(own, other, peer).signum()).sum::<i32>();
+        let votes = |own| {
+            self.on_route().map(|(_, other)| self.upstream_votes(own, other, peer).signum()).sum::<i32>()
+        };
         chain.sort_by_key(|&(_, vantage)| Reverse(votes(vantage)));
         let hop = |(&(first, up), &(second, down))| Hop {
             up,
             down,
             at: [first, second],
-            is_guessed: upstream_votes(up, down, peer) <= 0,
+            is_guessed: self.upstream_votes(up, down, peer) <= 0,
         };
         hops.extend(chain.iter().zip(chain.iter().skip(1)).map(hop).filter(|hop| hop.up.tap != hop.down.tap));
         hops
@@ -148,7 +150,14 @@ impl Vantages {
         };
         let is_included = |(at, vantage): (usize, &Vantage)| !vantage.active || join.includes(at, vantage);
         let (is_late, is_syn) = (self.is_late(sender, segment, context), segment.flags.any(Flags::SYN));
+        // A slow clock may show the SYN only when a short connection has no more packets to time.
+        if is_syn && sender.has(SeenFlags::PLAIN_ACK) && self.list.len() == 2 {
+            self.probe = Probe::of_latest(sender, &mut self.list[0]);
+            self.list[sighting.at].timing.await_probe();
+        }
         if is_late && !is_syn {
+            // The earlier TTLs do not compare with the new vantage's.
+            self.edit_extras(|extras| extras.former_ttls.clear());
             let cut = self.cut_link();
             self.settle_losses(context.ack);
             self.edit_extras(|extras| cut.into_iter().for_each(|link| extras.link(link).holds_flight = true));
@@ -188,23 +197,30 @@ impl Vantages {
             });
         }
     }
-}
 
-/// Positive if `own` is upstream of `other`. Any one sign can mislead, so two outweigh the third: a middlebox may
-/// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
-fn upstream_votes(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
-    // The offset between two clocks is in both directions' delays, and so not in their difference.
-    let round_trip_us = peer.and_then(|peer| {
-        let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
-        let back_us = timing(own.tap)?.after(timing(other.tap)?)?;
-        Some(i64::from(other.timing.after(own.timing)?) + i64::from(back_us))
-    });
-    let by_time = round_trip_us.filter(|us| us.abs() >= LEAST_ROUND_TRIP_US).map_or(0, i64::signum) as i32;
-    let by_ttl = if own.ttl == 0 || other.ttl == 0 { 0 } else { own.ttl.cmp(&other.ttl) as i32 };
-    let shown = |vantage: &Vantage| (vantage.repeats(), !vantage.is_cut_off());
-    let by_loss = shown(own).cmp(&shown(other)) as i32;
-    let (up, down) = if by_loss > 0 { (own, other) } else { (other, own) };
-    // Repeats alone may be those of a proxy, which sets the TTL too.
-    let is_borne_out = down.is_cut_off() || filled_behind(up, down) > 0;
-    6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
+    /// Positive if `own` is upstream of `other`. Any one sign can mislead, so two outweigh the third: a middlebox may
+    /// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
+    fn upstream_votes(&self, own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
+        // The offset between two clocks is in both directions' delays, and so not in their difference.
+        let round_trip_us = peer.and_then(|peer| {
+            let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
+            let back_us = timing(own.tap)?.after(timing(other.tap)?)?;
+            Some(i64::from(other.timing.after(own.timing)?) + i64::from(back_us))
+        });
+        let by_time =
+            round_trip_us.filter(|us| us.abs() >= LEAST_ROUND_TRIP_US).map_or(0, i64::signum) as i32;
+        // A new TTL may have reached only one of the two so far.
+        let ttl = |vantage: &Vantage| {
+            let formers = self.extras.iter().filter(|_| own.missed != other.missed && own.tap != other.tap);
+            let first = formers.flat_map(|extras| &extras.former_ttls).rfind(|(tap, _)| *tap == vantage.tap);
+            first.map_or(vantage.ttl, |&(_, ttl)| ttl)
+        };
+        let by_ttl = if own.ttl == 0 || other.ttl == 0 { 0 } else { ttl(own).cmp(&ttl(other)) as i32 };
+        let shown = |vantage: &Vantage| (vantage.repeats(), !vantage.is_cut_off());
+        let by_loss = shown(own).cmp(&shown(other)) as i32;
+        let (up, down) = if by_loss > 0 { (own, other) } else { (other, own) };
+        // Repeats alone may be those of a proxy, which sets the TTL too.
+        let is_borne_out = down.is_cut_off() || filled_behind(up, down) > 0;
+        6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
+    }
 }

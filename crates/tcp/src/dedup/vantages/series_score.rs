@@ -9,7 +9,6 @@ use crosstap_packet::{Flags, Marks};
 
 use super::ack_evidence::AckEvidence;
 use super::observe::PlacedSighting;
-use super::overlap::Overlap;
 use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
@@ -61,7 +60,7 @@ impl Stored for SeriesScore {
 
 impl Vantages {
     /// Scores a sighting. If that turns the vantages from parallel to series, it prepares their streams.
-    /// Returns whether it belongs to the [`Overlap`].
+    /// Returns whether it belongs to the [overlap](super::overlap).
     pub(super) fn update_series_score(
         &mut self,
         sighting: &PlacedSighting,
@@ -83,43 +82,19 @@ impl Vantages {
             Some(false) if !joins && segment.span() == 0 => -MATCH,
             _ => self.match_score(sighting, sender),
         };
-        let carries_on = !joins && segment.seq() == self.list[sighting.at].stream.next;
-        let mut overlap = self.extras.as_ref().and_then(|extras| extras.overlap);
-        let is_own = |overlap: &Overlap| usize::from(overlap.vantage) == sighting.at;
-        overlap.iter_mut().filter(|own| is_own(own)).for_each(|own| own.has_joining_packet &= carries_on);
+        let carries_on = !joins && segment.len > 0 && segment.seq() == self.list[sighting.at].stream.next;
         // A vantage that skips nothing shares no packets out, whatever the others skip.
-        let sees_all =
-            carries_on && segment.len > 0 && (before > 0 || overlap.is_some_and(|own| is_own(&own)));
-        // Had the route moved with that packet, this vantage would have fallen silent.
-        let outlives_join =
-            sees_all && sighting.is_new() && overlap.is_some_and(|own| own.has_joining_packet);
+        let sees_all = carries_on && (before > 0 || self.overlap_at(sighting.at).is_some());
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn => PROOF,
-            MATCH if carries_on && self.has_just_shown(sighting) => score.max(0) + 2 * MATCH,
-            _ if outlives_join || self.repeats_joining_packet(sighting) => score.max(0) + 2 * MATCH,
+            _ if self.shows_same_packet(sighting, carries_on, match_score) => score.max(0) + 2 * MATCH,
             0 if sighting.is_new() && sighting.was_behind && !joins && !sees_all => {
                 score.saturating_sub(1).max(LEAST)
             }
             _ => score.saturating_add(match_score).max(LEAST),
         });
-        let is_joining_packet = self.joining_packet == Some(sighting.fingerprint);
-        let overlaps = !self.in_series()
-            && (segment.len > 0 && !sighting.is_new())
-            && (is_joining_packet
-                || (match_score == MATCH && (carries_on || overlap.is_some_and(|own| is_own(&own)))));
-        if overlaps {
-            let own = overlap.insert(overlap.filter(is_own).unwrap_or(Overlap::at(sighting.at)));
-            own.has_joining_packet |= is_joining_packet;
-        }
-        if let Some(overlap) = overlap.take_if(|_| self.in_series()) {
-            sender.stream.edit_counters(|counters| overlap.take_back(counters));
-            self.copies = self.copies.wrapping_add(overlap.packets.into());
-            self.copied_bytes = self.copied_bytes.wrapping_add(overlap.bytes);
-            self.list
-                .iter_mut()
-                .for_each(|own| own.pending_copies = own.pending_copies.saturating_sub(overlap.packets));
-        }
+        let overlaps = self.note_overlap(sighting, carries_on, match_score == MATCH, sender);
         if joins && (sighting.is_newest() || segment.marks.any(Marks::SACK)) {
             self.joining_packet = Some(sighting.fingerprint);
         }
@@ -136,8 +111,8 @@ impl Vantages {
             }
         }
         let acks = if self.series_score.is_proof() { AckEvidence::default() } else { acks };
-        if self.extras.is_some() || acks != AckEvidence::default() || overlaps {
-            self.edit_extras(|extras| (extras.acks, extras.overlap) = (acks, overlap));
+        if self.extras.is_some() || acks != AckEvidence::default() {
+            self.edit_extras(|extras| extras.acks = acks);
         }
         if self.in_series() && before <= 0 {
             // In parallel the vantages kept neither holes nor counts, so they start from the direction's. A
@@ -160,27 +135,24 @@ impl Vantages {
         overlaps
     }
 
-    /// Whether a data segment is the latest at another vantage. With bare headers, it must follow too soon for a retransmission.
-    fn has_just_shown(&self, sighting: &PlacedSighting) -> bool {
-        let segment = sighting.segment;
-        let is_same = |other: &Vantage| {
+    /// Whether a sighting shows nearly for certain that one transmission has passed two vantages.
+    fn shows_same_packet(&self, sighting: &PlacedSighting, carries_on: bool, match_score: i8) -> bool {
+        let (segment, own) = (sighting.segment, &self.list[sighting.at]);
+        if sighting.is_new() {
+            // Had the route moved with the joining packet, this vantage would have fallen silent after it.
+            return carries_on && self.overlap_at(sighting.at).is_some_and(|own| own.has_joining_packet);
+        }
+        // With bare headers, a retransmission looks the same. But it does not come at once.
+        let is_distinct = !same_tap::lacks_id_and_timestamp(segment);
+        let has_just_shown = |other: &Vantage| {
             other.fingerprint == sighting.fingerprint
-                && (!same_tap::lacks_id_and_timestamp(segment)
-                    || segment.short_time() - other.latest_us <= LONG_HOLD_US)
+                && (is_distinct || segment.short_time() - other.latest_us <= LONG_HOLD_US)
         };
-        segment.len > 0 && self.active().any(is_same)
-    }
-
-    /// Whether a vantage has reached the packet with which another one joined ahead of it.
-    fn repeats_joining_packet(&self, sighting: &PlacedSighting) -> bool {
-        let segment = sighting.segment;
-        self.joining_packet == Some(sighting.fingerprint)
+        let is_joining_packet = self.joining_packet == Some(sighting.fingerprint)
             && sighting.was_behind
-            && !sighting.is_new()
-            && self.list[sighting.at].fingerprint != sighting.fingerprint
-            && (segment.ip_id != 0
-                || segment.marks.any(Marks::TIMESTAMPS | Marks::SACK)
-                || self.list[sighting.at].missed > 1)
+            && own.fingerprint != sighting.fingerprint
+            && (is_distinct || segment.marks.any(Marks::SACK) || own.missed > 1);
+        is_joining_packet || (match_score == MATCH && carries_on && self.active().any(has_just_shown))
     }
 
     /// How much a sighting looks like the copy of one at another vantage, from 0 to [`MATCH`].
@@ -214,7 +186,7 @@ impl Vantages {
                 && sender.has(SeenFlags::ANY_SYN)
                 && !self.in_series()
                 && is_in_slow_start
-                && self.extras.as_ref().is_none_or(|extras| extras.overlap.is_none())
+                && self.overlap_at(at).is_none()
                 && match joins {
                     true => sighting.ends_timeout,
                     false => {
