@@ -40,7 +40,7 @@ fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
 /// A spool's reader also takes slices of version 1.
 fn through_a_spool(bytes: &[u8]) -> Option<Batch> {
     let slices = vec![Slice { shard: 0, packets: 0, bytes: bytes.to_vec().into() }];
-    let (mut file, batch) = (Vec::new(), Batch { from_us: START_US, to_us: END_US, lossy: false, slices });
+    let (mut file, batch) = (Vec::new(), Batch { from_us: START_US, to_us: END_US, slices, ..Batch::default() });
     SpoolWriter::new(&mut file, STEP_US).unwrap().append(&batch).unwrap();
     let mut reader = SpoolReader::new(Cursor::new(file)).unwrap();
     let entry = reader.next_entry().unwrap().unwrap();

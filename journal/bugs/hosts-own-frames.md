@@ -39,15 +39,11 @@ The host's packets close the batches, so the gap begins at the last of them befo
 **That fix caused a bug**, which an independent tester of the fix found before it was released. The host's TCP still made the traffic steady, so a mirror with bursts was dark after each: 180 of 180 sound records were partial.
 The tunnel's packets must now be steady by themselves too.
 
-**Still open.** The host's TCP from another address hides a dark mirror, and so does any beside VXLAN or plain GRE. No rule on the frames can end that. The first capture is also that of a link on which
-an ERSPAN session ends while others talk on. The second is also that of a tunnel's endpoint whose guests fall silent while it talks on. Neither is dark, and a gap there would last until the tunnel's next packet, which may never come.
-Capture only the tunnel.
+**That left four ways**: TCP from another of the host's addresses, beside VXLAN, beside plain GRE, and beside a mirror that is steady only by its UDP. No rule on the frames tells those from a tunnel that ends
+on a link that goes on.
+
+So the guess is gone, and with it the collector's address. Tunnels are now [read only if named](s5-forged-tunnels.md), and those that are read have a second watch for darkness, which plain TCP never feeds. A busy
+named tunnel that ends is therefore a gap. The watch also runs in the loop for plain frames. Sending every frame beside a tunnel down the slow path instead would have asked 256 connections whether the tap is busy, for each plain packet.
 
 ## Tests
-`gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…`, `gaps::what_a_host_says_beside_the_tunnel_…` (which failed on the old code) and `gaps::udp_shows_…` in `crates/analyze`, and `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`.
-`gaps::a_hosts_own_tcp_beside_the_tunnel_…` was an expected failure. `gaps::a_hosts_own_tcp_all_along_…` and `gaps::a_link_is_not_dark_when_…` guard against the two attempts.
-`gaps::a_hosts_steady_tcp_…` failed with the first form of the fix.
-`gaps::a_hosts_tcp_from_another_address_…`, `gaps::a_hosts_tcp_beside_vxlan_…` and `gaps::a_hosts_tcp_beside_plain_gre_…` are expected to fail.
-
-**Also open**, from an independent tester of the fix: the mirror's own steadiness goes by its TCP alone. If that has pauses and only its UDP is steady, the host's TCP hides darkness as in 0.5.0.
-`a_hosts_tcp_does_not_end_the_gap_of_a_mirror_…` is expected to fail. No fix was tried.
+`gaps::frames_that_the_capturing_host_may_have_sent_…`, `gaps::a_ping_from_…` and `gaps::udp_shows_…` in `crates/analyze`, `lldp_shows_that_a_mirror_works_only_…` in `crates/protocol`, and `tunnels::darkness` in `crates/cli`.

@@ -1,33 +1,35 @@
 # S5: anything that looked like a tunnel was believed
 
-**Open by default.** An operator can now close it.
-
 ## How it showed
 A stranger sent UDP from its own address and port 2152 to any host behind a tap. The payload looked like GTP-U with the TCP of two
-other parties, and gave a whole record with 200 retransmissions for a connection that never was.
+other parties, and gave a whole record with 200 retransmissions for a connection that never was. Ordinary traffic did harm too: four cut QUIC packets
+to TZSP's port counted as `truncated`, and made all 240 records of a capture partial.
 
 ## Cause
-The parser entered every tunnel, whoever sent it. IPv6's home address option is a sibling: it replaces the source.
+The parser entered every tunnel, whoever sent it. IPv6's home address option is a sibling: it replaces the source. 0.6.0 had `--tunnel-ends`, but read all without it.
 
 ## Fix
-`--tunnel-ends` on `tap`, `replay` and `analyze` lists the prefixes whose tunnels are believed. Both outer addresses must be listed, at
-every depth, so a subscriber cannot forge a tunnel inside a real one. The list is checked before the tunnel's header is read, so a
-stranger's cut tunnel makes no gap either. It is set once for the process, because clock alignment and the search for missing time parse
-frames too. It is part of a recorded feed's id, since another list gives other batches.
+A tunnel is read if `--tunnel-ends` holds both its outer addresses. Without a list, a live tap reads none, and a file is read at the least depth at which its tap has TCP.
 
-## Why the default stays open
-| default | why not |
+In any other tunnel the parser walks on without changing its state, and gives only `tunnel` (well-formed TCP) or `not_tcp`. So nothing in there is a gap. Without a list, the times of
+`tunnel` frames travel beside the gaps, and mark `one_way` records as `skipped_tunnel`. The ends are counted in a table of 16, in which a newcomer replaces the least.
+
+| option | outcome |
 |---|---|
-| no tunnels | It skips all of a mobile core's traffic, and every ERSPAN mirror. |
-| only between private addresses | Roaming, Teredo and many mirrors have public ends, and subscribers have private ones. |
-| only on the destination port | A stranger picks the destination port too. |
-| only tunnels that are seen both ways | A tap often sees one direction, and a mirror's tunnel has only one. |
+| No tunnels in files either | It refuses every ERSPAN or GTP-U capture, which is how such mirrors are first tried. |
+| Only between private addresses, on the destination port, or if seen both ways | Reasoned: mirrors have public ends and one direction, and a stranger picks the port. |
+| Outer addresses in the key | Handovers, and mirrors from two switches, would split real connections. |
+| Skipped tunnels as gaps | One stranger's packet would make all records partial. |
+| Also mark `no_reply` records | They are nine tenths of all, so that is nearly the same. |
+| Leave a marked record out of reports if it has `gap_bytes` | Built, and removed: a one-way record never has them. |
+| The depth for each file | One quiet file of a rotation could hold only a stranger's tunnel. It is found for each tap. |
+| The home address only with a list | A capture of one mobile connection gave two one-way records. It now counts as one layer, and so does its routing header. |
+| Refuse at a tenth, whatever the frames hold | It refused a mirror of both sides of an access concentrator, whose plain half has every packet. Before a refusal the tap is read once more, and copies do not count. |
 
-These were reasoned, not measured.
-
-## Cost
-Without a list, one more load and branch for each packet that is not TCP. With one, a linear search of it. Neither was measured.
-Frames that the list leaves out have no counter of their own.
+## What is left
+- A connection whose packets take an unnamed tunnel only at times has `gaps` and no mark. The operator is told of the tunnel.
+- Clock alignment still looks into every tunnel when there is no list. A stranger can misdate their own plain connections just as well.
+- A tap with no plain TCP at all, not even a stranger's, reads a stranger's tunnels in a file.
 
 ## Tests
-`tunnels::…` in `crates/cli`. `by_default_a_stranger_forges_no_record` is expected to fail.
+`tunnels::ends` and `tunnels::ports` in `crates/cli`.

@@ -10,7 +10,7 @@
 CREATE OR REPLACE VIEW versioned_records AS
 SELECT * EXCEPT (resumes, is_old), resumes AS resumed_from,
     multiIf(NOT partial, NULL,
-        NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched'], partial_reasons) OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
+        NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], partial_reasons) OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], partial_reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
         'own_taps', has(partial_reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
     is_old AS version_1
@@ -107,7 +107,7 @@ SELECT
        if(c2s_taps = s2c_taps, 'symmetric', 'asymmetric')) AS path,
     max(p.partial) AS partial,
     arrayFilter(reason -> has(groupUniqArrayArray(p.partial_reasons), reason),
-        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched']) AS partial_reasons,
+        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel']) AS partial_reasons,
     arraySort(groupUniqArrayArray(p.missing_taps)) AS missing_taps,
     argMin(p.handshake_rtt_us, p.first_seen) AS handshake_rtt_us,
     min(p.rtt_min_us) AS rtt_min_us,

@@ -3,7 +3,7 @@
 
 CREATE OR REPLACE MACRO scope_of(reasons, missing_taps, own_taps, lacks_bytes) AS CASE
     WHEN reasons = [] THEN NULL
-    WHEN NOT list_has_all(['tap_gap', 'tap_behind', 'after_gap', 'unwatched'], reasons) THEN 'own_taps'
+    WHEN NOT list_has_all(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], reasons) THEN 'own_taps'
     WHEN list_has_any(missing_taps, own_taps) AND (list_has_any(['tap_gap', 'tap_behind'], reasons) OR lacks_bytes) THEN 'own_taps'
     WHEN list_contains(reasons, 'after_gap') THEN 'origin'
     ELSE 'other_taps' END;
@@ -108,7 +108,7 @@ WITH resumed AS MATERIALIZED (
         arg_max(ending, first_seen) AS ending,
         if(bool_or(path != 'no_reply'), 'one_way', 'no_reply') AS path,
         bool_or(partial) AS partial,
-        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched'],
+        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'],
             lambda reason: reason IN flatten(list(partial_reasons))) AS partial_reasons,
         union_of(missing_taps) AS missing_taps,
         arg_min(handshake_rtt_us, first_seen) AS handshake_rtt_us,

@@ -16,6 +16,7 @@ mod source;
 mod spool;
 mod spool_file;
 mod spool_queue;
+mod unnamed_tunnels;
 
 pub use agent::{Options, Outcome};
 pub use crosstap_clock::wall_us;

@@ -15,6 +15,7 @@ use crate::history::{Event, History};
 use crate::link::LINK_TIMEOUT;
 use crate::spool::{Kind, Place};
 use crate::spool_queue::SpoolQueue;
+use crate::unnamed_tunnels::UnnamedTunnels;
 
 pub struct Shared {
     pub name: String,
@@ -51,6 +52,7 @@ pub struct State {
     pub source_end: Option<anyhow::Result<()>>,
     /// The buffer has been told that the input has ended.
     pub finished: bool,
+    unnamed_tunnels: UnnamedTunnels,
     pub generator_cpu: Duration,
     /// For the history, which the supervisor writes.
     acks: Vec<Event>,
@@ -134,6 +136,7 @@ impl Shared {
             acks: Vec::new(),
             spool_queue: SpoolQueue::default(),
             staged: 0,
+            unnamed_tunnels: UnnamedTunnels::default(),
             delivered_packets: 0,
         };
         let (state, changed, pushed) = (Mutex::new(state), Condvar::new(), watch::Sender::new(()));
@@ -209,9 +212,12 @@ impl Shared {
         }
         let batched: u64 = delivery.batches.iter().chain(&delivery.strays).map(Batch::packets).sum();
         let staged = state.staged + (delivery.counters.packets - state.delivered_packets) - batched;
+        let skips_much =
+            state.unnamed_tunnels.handle_counters(&self.name, self.hello.live, &delivery.counters, steady());
         let counters = state.buffer.counters_mut();
         (counters.read, counters.capture_drops) = (delivery.counters.read(), delivery.capture_drops);
         counters.skipped = delivery.counters.skipped;
+        (counters.unnamed_tunnels, counters.needs_tunnel_ends) = (delivery.counters.unnamed, skips_much);
         counters.pending = counters.pending + staged - state.staged;
         counters.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
         (state.staged, state.delivered_packets) = (staged, delivery.counters.packets);

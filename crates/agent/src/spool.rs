@@ -121,7 +121,8 @@ impl Spool {
         for step in slices.chunk_by(|a, b| a.0 == b.0) {
             let Place { step_start_us: from_us, kind } = step[0].0;
             let slices = step.iter().map(|(_, slice)| slice.clone()).collect();
-            let batch = Batch { from_us, to_us: from_us + self.step_us, lossy: true, slices };
+            let batch =
+                Batch { from_us, to_us: from_us + self.step_us, lossy: true, slices, ..Batch::default() };
             self.append(kind, &batch).with_context(|| self.dir.display().to_string())?;
             self.packets += batch.packets();
         }

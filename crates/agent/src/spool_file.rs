@@ -78,7 +78,7 @@ mod tests {
 
     fn batch(bytes: usize) -> Batch {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: vec![0; bytes].into() }];
-        Batch { from_us: 0, to_us: 1000, lossy: true, slices }
+        Batch { from_us: 0, to_us: 1000, lossy: true, slices, ..Batch::default() }
     }
 
     #[test]

@@ -23,21 +23,25 @@ impl EarlyReader for IntoBlocks {
     type Cutter = Queue;
     type Output = Inlet;
 
-    fn start(&self, _: &CapturedTap) -> Option<Feed<Queue>> {
+    fn start(&self, tap: &CapturedTap) -> Option<Feed<Queue>> {
         let mut queue = Queue::new();
         queue.steps = Some(self.0.clone());
         queue.set_quota(Quota::ALL);
-        Some(Feed::with(queue))
+        let mut feed = Feed::with(queue);
+        feed.set_tunnel_depth(tap.tunnel_depth);
+        Some(feed)
     }
 
     fn finish(&self, tap: &CapturedTap, mut feed: Feed<Queue>) -> Option<Inlet> {
+        feed.flush();
         feed.batcher.finish();
         (feed.batcher.held_bytes() <= tap.plain_bytes() as usize + READER_BYTES).then(|| Inlet::with(feed))
     }
 }
 
 fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
-    let (clock_correction_us, span) = (captured.clock_offset_us, captured.span());
+    let (clock_correction_us, span, depth) =
+        (captured.clock_offset_us, captured.span(), captured.tunnel_depth);
     let (mut inlet, end) = early.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
     let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES.max(block_bytes) + captured.held_bytes());
@@ -55,7 +59,10 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
                         inlet.frames(burst.at_most(frames).before(before_us));
                     }
                     Event::Frame(frame, restamped) => inlet.frame(frame, restamped),
-                    Event::Gap(gap) => inlet.gaps().push(gap),
+                    Event::Gap(gap) => {
+                        inlet.feed.flush();
+                        inlet.gaps().push(gap);
+                    }
                     Event::Fault(fault) => inlet.faults.push(fault),
                     Event::End(end) => {
                         inlet.covers_until_us = end.covers_until_us;
@@ -67,6 +74,7 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
         )
     });
     (tap.buffer_bytes, tap.clock_correction_us, tap.span) = (buffer_bytes, clock_correction_us, span);
+    tap.inlet.feed.set_tunnel_depth(depth);
     if let Some(inlet) = inlet {
         tap.take_over(inlet);
     }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::Packet;
-use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, StepSize, WINDOW_US};
+use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, SkippedTunnels, StepSize, WINDOW_US};
 
 use crate::block::{Block, sharding};
 use crate::part::{Items, Part};
@@ -58,6 +58,7 @@ pub struct Queue {
     pub is_full: bool,
     pub has_shown_gap: bool,
     pub gaps: Vec<Range<u64>>,
+    pub skipped_tunnels: SkippedTunnels,
 }
 
 impl Queue {
@@ -78,6 +79,7 @@ impl Queue {
             is_full: true,
             has_shown_gap: false,
             gaps: Vec::new(),
+            skipped_tunnels: SkippedTunnels::default(),
         }
     }
 
@@ -191,5 +193,9 @@ impl Cutter for Queue {
             Some(last) => last.end = last.end.max(gap_us.end),
             None => self.gaps.push(gap_us),
         }
+    }
+
+    fn add_skipped_tunnel(&mut self, time_us: u64) {
+        self.skipped_tunnels.add(time_us);
     }
 }

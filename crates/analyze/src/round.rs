@@ -25,6 +25,8 @@ const GROWTH: u64 = 4;
 pub struct Round {
     pub steps: Vec<RoundStep>,
     pub gaps: Vec<(TapId, Range<u64>)>,
+    /// See [`SkippedTunnels`](crosstap_slice::SkippedTunnels).
+    pub tunnels_us: Vec<Range<u64>>,
     /// No later round has an item before this time. In the last round, the end of the feeds.
     pub horizon_us: u64,
     pub is_last: bool,
@@ -42,7 +44,11 @@ impl Round {
     /// Takes from the taps every item that no unread one can precede.
     pub fn cut(taps: &mut [Tap], steps: &Steps) -> Round {
         let slowest = (0..).zip(&*taps).filter_map(|(id, tap)| Some((tap.watermark_us()?, id))).min();
-        let end_us = taps.iter().map(|tap| tap.inlet.end_us()).max().unwrap_or(0);
+        let end_us = taps
+            .iter()
+            .map(|tap| tap.inlet.end_us().max(tap.inlet.feed.batcher.skipped_tunnels.end_us()))
+            .max()
+            .unwrap_or(0);
         let (horizon_us, last_id) = slowest.unwrap_or((end_us, TapId::MAX));
         let spans = (0..).zip(taps.iter().map(Tap::span)).collect();
         let mut round = Round { horizon_us, is_last: slowest.is_none(), spans, ..Round::default() };
@@ -51,6 +57,7 @@ impl Round {
             // The horizon's own microsecond is split between rounds, since it may hold any number of packets.
             let taken = tap.inlet.queue().take_before(horizon_us.saturating_add((id <= last_id).into()));
             parts.extend(taken.into_iter().map(|part| (steps.at(part.span_us.start).start, id, part)));
+            round.tunnels_us.extend(tap.inlet.queue().skipped_tunnels.take_before(u64::MAX));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
         parts.sort_by_key(|&(step_us, ..)| step_us);

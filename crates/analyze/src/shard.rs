@@ -33,6 +33,7 @@ impl Shard {
         for (tap, gap) in &round.gaps {
             self.tracker.declare_gap(*tap, gap.clone());
         }
+        round.tunnels_us.iter().for_each(|span_us| self.tracker.declare_skipped_tunnels(span_us.clone()));
         for step in &round.steps {
             scratch.rooms.resize_with(
                 step.parts.iter().filter(|(_, part)| part.is_unsorted()).count(),

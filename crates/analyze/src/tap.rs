@@ -78,11 +78,12 @@ impl Tap {
 
     fn close(&mut self) {
         self.source = None;
+        self.inlet.feed.flush();
         self.inlet.queue().finish();
         if self.inlet.queue().has_shown_gap {
             let name = &self.name;
             tracing::warn!(
-                "tap {name} went dark or has truncated frames, so records of those times are partial"
+                "tap {name} went dark or has truncated frames, or its mirror lost some, so records of those times are partial"
             );
         }
         if let Some(from_us) = self.inlet.lost_since_us.take() {
@@ -93,7 +94,7 @@ impl Tap {
 
 /// Where a source puts what it reads.
 pub struct Inlet {
-    feed: Feed<Queue>,
+    pub(crate) feed: Feed<Queue>,
     /// It looks at its memory once it has counted so many packets.
     check_at_packets: u64,
     last_item_us: u64,
@@ -161,6 +162,7 @@ impl Inlet {
     }
 
     fn begin_loss(&mut self) {
+        self.feed.flush();
         self.lost_since_us.get_or_insert(self.end_us().saturating_sub(1));
         self.check_at_packets = self.counters().packets + 1;
     }

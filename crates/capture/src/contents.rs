@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::ops::Range;
 
-use crosstap_packet::{Frame, Parser};
+use crosstap_packet::{DepthFinder, Frame, Parser, TcpDepths};
 
 use crate::order::{Order, OrderFinder};
 use crate::records::{Record, Records, Stated, When};
@@ -17,6 +17,8 @@ const ABSURD_US: u64 = 86_400 * JUMP_US;
 pub struct Contents {
     /// Each described interface's label, and the order of its frames.
     pub interfaces: Vec<(String, Order)>,
+    /// How deep in tunnels each of those interfaces has its TCP.
+    pub depths: Vec<TcpDepths>,
     /// Of all frames together.
     pub order: Order,
     pub dropped: Vec<Dropped>,
@@ -46,6 +48,7 @@ const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 #[derive(Clone, Default)]
 struct Seen {
     order: OrderFinder,
+    depth: DepthFinder,
     last_us: u64,
     /// The first timestamp since the interface's last statistics.
     since_us: Option<u64>,
@@ -125,11 +128,13 @@ impl Contents {
     pub fn read(reader: Box<dyn Read + Send>) -> Result<Contents, Fault> {
         let (mut records, mut contents) = (Records::new(reader)?, Contents::default());
         let (mut seen, mut all, mut long_fractions) = (Vec::<Seen>::new(), OrderFinder::default(), 0);
+        let mut parser = Parser::to_depth(0);
         let mut add = |seen: &mut [Seen], record: &Record, data: &[u8]| {
             let (seen, &Record { time_us, link_type, wire_len, .. }) =
                 (&mut seen[record.interface as usize], record);
             let is_tcp = || Parser::default().parse(&Frame { time_us: 0, link_type, wire_len, data }).is_ok();
             seen.add(record);
+            seen.depth.add(&mut parser, Frame { time_us: time_us.unwrap_or(0), link_type, wire_len, data });
             seen.order.add(time_us, data.len(), is_tcp);
             all.add(time_us, data.len(), is_tcp);
             long_fractions += u64::from(record.has_long_fraction);
@@ -170,6 +175,7 @@ impl Contents {
             .zip(&seen)
             .map(|(number, seen)| seen.believe(records.interfaces().stated(number)))
             .collect();
+        contents.depths = seen.iter().map(|seen| seen.depth.depths.clone()).collect();
         let labels = (0..).map(|number| records.interfaces().label(number));
         contents.interfaces =
             seen.into_iter().zip(labels).map(|(seen, label)| (label, seen.order.order)).collect();

@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use crosstap_config::{Config, ConfigError, DEFAULT_SITE, FILE_NAME, TapEntry};
 use crosstap_local::Launch;
-use ipnet::IpNet;
 
 #[derive(clap::Args)]
 pub struct ConfigFile {
@@ -54,33 +53,6 @@ impl Timeouts {
             idle_timeout: self.idle_timeout.unwrap_or(default.idle_timeout),
             resume_window: self.resume_window.unwrap_or(default.resume_window),
             ..default
-        }
-    }
-}
-
-#[derive(clap::Args)]
-pub struct TunnelEnds {
-    // Stops strangers from forging records through tunnels. Off, since any default list would skip some
-    // carrier's real tunnels. Give it wherever outsiders' packets pass a tap. Neither the gain nor the cost
-    // was measured. See journal/bugs/s5-forged-tunnels.md.
-    /// Read a tunnel only if these prefixes hold both its outer addresses, or read `none`. Anyone can send a
-    /// packet that looks like a tunnel, with other parties' addresses inside [default: read all]
-    #[arg(long, value_name = "PREFIX,...", value_delimiter = ',', value_parser = tunnel_end)]
-    tunnel_ends: Vec<TunnelEnd>,
-}
-
-/// `None` stands for the word `none`.
-type TunnelEnd = Option<IpNet>;
-
-fn tunnel_end(text: &str) -> Result<TunnelEnd, String> {
-    Some(text.trim()).filter(|&text| text != "none").map(crosstap_export::parse_prefix).transpose()
-}
-
-impl TunnelEnds {
-    /// Makes them hold for every frame that this process reads.
-    pub fn apply(&self) {
-        if !self.tunnel_ends.is_empty() {
-            crosstap_packet::limit_tunnel_ends(self.tunnel_ends.iter().flatten().copied().collect());
         }
     }
 }

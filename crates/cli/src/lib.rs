@@ -12,6 +12,7 @@ mod log;
 mod output;
 mod prefix_list;
 mod process;
+mod tunnels;
 mod unwatched;
 
 use std::io::Write;

@@ -56,16 +56,18 @@ impl Closer {
         let (first_us, last_us) = (half_open.first_seen_us(), half_open.last_seen_us());
         let window = state.silent_before_us(first_us)..state.closed_us(last_us, self.cause);
         let is_booked = reasons.counted() == Counted::AsAttempt(None);
+        let path = || half_open.bare(&flow_key(key), &state.rules).shape.path;
         let is_plain = self.is_batching
             && reasons.get().is_empty()
             && (is_booked || reasons.counted() == Counted::No && first_us / MINUTE_US == last_us / MINUTE_US)
             && !may_retry_late(last_us - first_us, &state.rules)
             && state.early.is_clear_of(last_us)
             && !state.outages.overlap(window.clone())
-            && !state.outages.unwatched.touches(|| {
-                let path = half_open.bare(&flow_key(key), &state.rules).shape.path;
-                Exposure::new(path, (first_us, last_us), window.clone())
-            });
+            && !state.outages.tunnels.touch(&window, path)
+            && !state
+                .outages
+                .unwatched
+                .touches(|| Exposure::new(path(), (first_us, last_us), window.clone()));
         if is_plain {
             if self.rows.len() == self.rows.capacity() {
                 self.flush(out);

@@ -9,6 +9,7 @@ use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
 
 use crate::schedule::Timeouts;
+use crate::skipped_tunnels::SkippedTunnels;
 use crate::unwatched::{Exposure, Unwatched};
 
 /// The outages that can still affect a record.
@@ -26,6 +27,7 @@ pub(crate) struct FeedOutages {
     round_exposure_us: u64,
     round_start_us: u64,
     pub unwatched: Unwatched,
+    pub tunnels: SkippedTunnels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -148,7 +150,7 @@ impl FeedOutages {
         self.cached.earlier_end_us >= since_us
     }
 
-    /// Shows `record` to `read`, marked with the outages and the unwatched time that overlap `window`.
+    /// Shows `record` to `read`, marked with the outages, skipped tunnels and unwatched time that overlap `window`.
     #[inline]
     pub fn with_marks<R>(
         &mut self,
@@ -187,14 +189,19 @@ impl FeedOutages {
         window: Range<u64>,
         read: impl FnOnce(&Record) -> R,
     ) -> R {
-        if !self.overlap(window) {
-            return read(record);
-        }
         let own_reasons = record.partial_reasons;
-        record.partial_reasons.0 |= self.cached.reasons.0;
-        std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
+        if self.tunnels.touch(&window, || record.path) {
+            record.partial_reasons.insert(PartialReason::SkippedTunnel);
+        }
+        let overlaps = self.overlap(window);
+        if overlaps {
+            record.partial_reasons.0 |= self.cached.reasons.0;
+            std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
+        }
         let result = read(record);
-        std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
+        if overlaps {
+            std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
+        }
         record.partial_reasons = own_reasons;
         result
     }

@@ -105,7 +105,7 @@ function recordTable(records, empty) {
     ["#Payload", (r) => atLeast(r, bytes(r.c2s_bytes + r.s2c_bytes))],
     ["#Resent", resent],
     ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
-    ["Partial", (r) => (r.partial_scope === "other_taps" && !r.partial_reasons.includes("unwatched") ? "other taps only"
+    ["Partial", (r) => (r.partial_scope === "other_taps" && !r.partial_reasons.some((reason) => ["unwatched", "skipped_tunnel"].includes(reason)) ? "other taps only"
       : lines(r.partial_reasons, r.partial_scope === "own_taps" ? "warn" : ""))],
   ], records, empty);
 }

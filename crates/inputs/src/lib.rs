@@ -20,6 +20,7 @@ mod sample;
 mod sieve;
 mod tap;
 mod tap_clock;
+mod tunnels;
 mod unreadable;
 
 use std::collections::BTreeMap;
@@ -98,7 +99,8 @@ pub fn open_until(
                 bail!("{} holds no capture: its files are empty or something else", folder.display());
             }
         }
-        let taps = grouping::group(lists, tolerance_us)?;
+        let mut taps = grouping::group(lists, tolerance_us)?;
+        tunnels::choose_depths(&mut taps)?;
         taps.iter().try_for_each(unreadable::check).map(|()| taps)
     })?;
     ensure!(!captured.is_empty() || !spooled.is_empty(), "none of the files is a capture");

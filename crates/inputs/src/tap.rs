@@ -23,6 +23,8 @@ pub struct CapturedTap {
     pub(crate) interfaces: Interfaces,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
     pub clock_offset_us: i64,
+    /// See [`Parser::depth`](crosstap_packet::Parser::depth).
+    pub tunnel_depth: u8,
     /// What is known beforehand to be missing, on the corrected clock.
     pub(crate) gaps: Vec<Range<u64>>,
     /// The user states that it covers the whole run.
@@ -39,6 +41,7 @@ impl CapturedTap {
             files,
             interfaces,
             clock_offset_us: 0,
+            tunnel_depth: 0,
             gaps: Vec::new(),
             is_complete: false,
             step_finder: None,
@@ -48,7 +51,8 @@ impl CapturedTap {
     /// A tap of one pipe that was opened from `path`. It is read to its end and copied.
     pub fn of_pipe(name: &str, path: &Path, pipe: Pipe) -> anyhow::Result<CapturedTap> {
         let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
-        let tap = CapturedTap::new(name.into(), files, Interfaces::All);
+        let mut tap = CapturedTap::new(name.into(), files, Interfaces::All);
+        crate::tunnels::choose_depths(std::slice::from_mut(&mut tap))?;
         unreadable::check(&tap)?;
         Ok(tap)
     }

@@ -38,6 +38,7 @@ fn search(tap: &CapturedTap, interfaces: &Interfaces) -> TcpSearch {
 }
 
 fn fault(tap: &CapturedTap, obstacle: Obstacle) -> anyhow::Error {
+    let obstacle = obstacle.with_advice();
     match &tap.files[..] {
         [file] => anyhow!("{}: no TCP could be read: {obstacle}", file.name()),
         _ => anyhow!("tap {}: no TCP could be read from its files: {obstacle}", tap.name),

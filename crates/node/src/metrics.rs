@@ -245,6 +245,11 @@ impl Page {
             .map(|(outcome, packets)| (with(tap, "outcome", outcome), packets as f64))
         });
         self.counters("tap_packets", "What became of the frames that the agent read", outcomes);
+        self.counters(
+            "tap_skipped_tunnel_packets",
+            "Skipped frames with TCP in a tunnel that is not named",
+            each(|counters| counters.skipped.tunnels()),
+        );
         self.gauges("tap_pending_packets", "Packets with no answer yet", each(|counters| counters.pending));
         let drops =
             counted_taps().filter_map(|(tap, counters)| Some((labels(tap), counters.capture_drops? as f64)));

@@ -1,94 +1,54 @@
 //! Frames that a capturing host may have sent itself, on a port that only listens.
 
-use std::net::IpAddr;
-
-use crate::ip::{Datagram, protocol};
 use crate::layer::{Layer, Rest};
 use crate::tag::{ether_type, is_vlan};
-use crate::{Frame, link, link_type, tunnel};
+use crate::{Frame, link, link_type};
 
-/// What a frame that held TCP says of the mirrored link.
+/// The Ethernet addresses of a frame that held TCP.
 #[derive(Clone, Copy, Default)]
-pub struct Stations {
-    /// Its Ethernet addresses. If it came in a tunnel, they may be those of the capturing host and its router.
-    addresses: [[u8; 6]; 2],
-    wrapping: Option<Wrapping>,
-}
-
-/// The kind of tunnel that a frame's outermost IP packet is.
-#[derive(Clone, Copy)]
-enum Wrapping {
-    /// It may bring the mirror, or be traffic on the mirrored link.
-    Tunnel,
-    /// A tunnel that is made for mirrors, with the address that it leads to.
-    Mirror(IpAddr),
-}
-
-/// Looks behind VLAN tags, but behind no label.
-fn outermost_datagram(link_type: u16, data: &[u8]) -> Option<Datagram<'_>> {
-    let (mut layer, mut rest) = link::first(link_type, Rest::new(data, None)).ok()?;
-    while layer == Layer::Ethernet || matches!(layer, Layer::Typed(kind) if is_vlan(kind)) {
-        (layer, rest) = layer.enter(rest).ok()?;
-    }
-    layer.datagram(rest)?.ok()
-}
-
-impl Wrapping {
-    fn of(link_type: u16, data: &[u8]) -> Option<Wrapping> {
-        let datagram =
-            outermost_datagram(link_type, data).filter(|datagram| datagram.protocol != protocol::TCP)?;
-        tunnel::enter(&datagram).ok()?;
-        let [_, destination] = datagram.addresses.ends();
-        Some(if tunnel::is_for_mirrors(&datagram) { Wrapping::Mirror(destination) } else { Wrapping::Tunnel })
-    }
-}
+pub struct Stations([[u8; 6]; 2]);
 
 impl Stations {
     /// Takes a frame's bytes, unless there are none.
     #[inline]
-    pub fn note(&mut self, link_type: u16, data: &[u8]) {
+    pub fn note(&mut self, data: &[u8]) {
         if let Some(&addresses) = data.as_chunks().0.first_chunk() {
-            *self = Stations { addresses, wrapping: Wrapping::of(link_type, data) };
+            self.0 = addresses;
         }
-    }
-
-    /// Whether that frame came in a tunnel that is made for mirrors.
-    #[inline]
-    pub fn are_mirrored(&self) -> bool {
-        matches!(self.wrapping, Some(Wrapping::Mirror(_)))
-    }
-
-    /// Whether `frame` is TCP beside that tunnel, from or to the host that it leads to.
-    pub fn is_collectors_tcp(&self, frame: &Frame) -> bool {
-        let Some(Wrapping::Mirror(collector)) = self.wrapping else { return false };
-        outermost_datagram(frame.link_type, frame.data)
-            .is_some_and(|own| own.protocol == protocol::TCP && own.addresses.ends().contains(&collector))
     }
 }
 
 impl Frame<'_> {
     /// For a frame without TCP. Linux's own link types tell the direction. Ethernet does not, so there it goes by
     /// what any host sends on an interface that is merely up. Its programs may send any other ICMP or UDP, but not from
-    /// the address of one of the `stations`. A mirror that is tunnelled to the host shares its port with all that the host
-    /// says and is told.
+    /// the address of one of the `stations`.
     pub fn may_be_hosts_own(&self, stations: &Stations) -> bool {
-        const OUTGOING: u8 = 4;
-        let is_usual = |is_strangers| {
-            link::first(self.link_type, Rest::of(self.data, self.wire_len))
-                .is_ok_and(|(layer, rest)| is_usual(layer, rest, is_strangers))
-        };
-        match (stations.wrapping, self.link_type) {
-            (_, link_type::LINUX_SLL) if self.data.get(1) == Some(&OUTGOING) => true,
-            (_, link_type::LINUX_SLL2) if self.data.get(10) == Some(&OUTGOING) => true,
-            (Some(_), _) if Wrapping::of(self.link_type, self.data).is_some() => false,
-            (Some(Wrapping::Mirror(_)), _) => true,
-            (Some(Wrapping::Tunnel), _) => is_usual(true),
-            (None, link_type::LINUX_SLL | link_type::LINUX_SLL2) => false,
-            (None, link_type::ETHERNET) => {
-                is_usual(stations.addresses.iter().all(|address| self.data.get(6..12) != Some(address)))
+        match self.link_type {
+            link_type::LINUX_SLL | link_type::LINUX_SLL2 => self.is_outgoing(),
+            link_type::ETHERNET => {
+                self.is_usual(stations.0.iter().all(|address| self.data.get(6..12) != Some(address)))
             }
-            (None, _) => is_usual(false),
+            _ => self.is_usual(false),
         }
+    }
+
+    /// The same beside a tunnel that may end at the host. Its port then also has all that the host is told.
+    pub fn may_be_hosts_talk(&self) -> bool {
+        self.is_outgoing() || self.is_usual(true)
+    }
+
+    fn is_outgoing(&self) -> bool {
+        const OUTGOING: u8 = 4;
+        match self.link_type {
+            link_type::LINUX_SLL => self.data.get(1) == Some(&OUTGOING),
+            link_type::LINUX_SLL2 => self.data.get(10) == Some(&OUTGOING),
+            _ => false,
+        }
+    }
+
+    fn is_usual(&self, is_strangers: bool) -> bool {
+        link::first(self.link_type, Rest::of(self.data, self.wire_len))
+            .is_ok_and(|(layer, rest)| is_usual(layer, rest, is_strangers))
     }
 }
 

@@ -29,7 +29,7 @@ pub(crate) mod protocol {
 }
 
 /// Source, then destination.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Addresses {
     V4([u8; 8]),
     V6([u8; 32]),
@@ -163,8 +163,10 @@ impl Datagram<'_> {
         }
     }
 
-    /// Steps over one extension header (RFC 8200, RFC 4302).
-    pub fn read_extension(&mut self) -> Result<(), Skip> {
+    /// Steps over one extension header (RFC 8200, RFC 4302). Returns whether it holds a mobile node's home address,
+    /// which becomes an endpoint if `believes_home`.
+    pub fn read_extension(&mut self, believes_home: bool) -> Result<bool, Skip> {
+        const HOME_ROUTE: u8 = 2;
         let header = self.payload.peek::<8>()?;
         let len = match self.protocol {
             protocol::AUTHENTICATION => (usize::from(header[1]) + 2) * 4,
@@ -174,29 +176,38 @@ impl Datagram<'_> {
             }
             _ => (usize::from(header[1]) + 1) * 8,
         };
+        let mut has_home = false;
         if self.protocol == protocol::ROUTING && header[3] > 0 {
-            self.take_final_destination(header[2], len)?;
-        } else if self.protocol == protocol::DESTINATION_OPTIONS && self.addresses.are_tunnel_ends() {
-            self.take_home_address(len);
+            has_home = header[2] == HOME_ROUTE;
+            if believes_home || !has_home {
+                self.take_final_destination(header[2], len)?;
+            }
+        } else if self.protocol == protocol::DESTINATION_OPTIONS
+            && let Some(home) = self.home_address(len)
+            && let Addresses::V6(addresses) = &mut self.addresses
+        {
+            has_home = true;
+            if believes_home {
+                addresses[..16].copy_from_slice(&home);
+            }
         }
         self.protocol = header[0];
         self.payload = self.payload.skip(len);
-        Ok(())
+        Ok(has_home)
     }
 
     /// A mobile node sends from its care-of address, but its connections have its home address (RFC 6275, 6.3).
-    fn take_home_address(&mut self, header_len: usize) {
+    fn home_address(&self, header_len: usize) -> Option<[u8; 16]> {
         const PAD_1: u8 = 0;
         const HOME_ADDRESS: u8 = 0xc9;
         let mut options = self.payload.limit(header_len as u32).skip(2);
         while let Ok(&[kind, len]) = options.peek() {
-            if let (HOME_ADDRESS, 16, Ok(home)) = (kind, len, options.skip(2).peek::<16>())
-                && let Addresses::V6(addresses) = &mut self.addresses
-            {
-                addresses[..16].copy_from_slice(home);
+            if let (HOME_ADDRESS, 16, Ok(home)) = (kind, len, options.skip(2).peek::<16>()) {
+                return Some(*home);
             }
             options = options.skip(if kind == PAD_1 { 1 } else { 2 + usize::from(len) });
         }
+        None
     }
 
     /// While segments are left, the header's destination is only the next waypoint. The endpoint,

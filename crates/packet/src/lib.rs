@@ -1,6 +1,7 @@
 //! Turns captured frames into TCP segment summaries.
 
 mod bits;
+mod depths;
 mod fragments;
 mod guess;
 mod host;
@@ -20,20 +21,26 @@ mod tag;
 mod tcp;
 mod tunnel;
 mod tunnel_ends;
+mod tunnel_ports;
 mod unread;
+mod way;
 
 pub use bits::set_bits;
+pub use depths::{DepthFinder, TcpDepths};
 pub use host::Stations;
 pub use key::{FlowKey, KeyWords, Side};
 pub use link::link_type;
+pub use mirror::{Erspan, Granularity, MirrorSession};
 pub use parsed::{Brief, Flow, Parsed, RareOptions};
 pub use parser::Parser;
 pub use plain::{parse_plain, vector_levels};
 pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far};
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
-pub use tunnel_ends::{limit_tunnel_ends, tunnel_ends};
+pub use tunnel_ends::{BusiestTunnels, TunnelCount, name_tunnel_ends, tunnel_ends};
+pub use tunnel_ports::{UdpTunnel, name_tunnel_ports, tunnel_ports};
 pub use unread::{Obstacle, TcpSearch};
+pub use way::{Way, Wrapping};
 
 /// One captured frame, borrowed from the file buffer or ring that holds it.
 #[derive(Clone, Copy, Debug)]

@@ -1,7 +1,59 @@
 //! The headers with which switches and routers send mirrored frames across a network.
 
-use crate::layer::{Layer, Next, Rest};
+use crate::ip::{Addresses, Datagram, protocol};
+use crate::layer::{Layer, Next, Rest, be16, be32};
+use crate::tunnel::{ERSPAN_I_OR_II, ERSPAN_III, gre_flag, optional};
 use crate::{Skip, guess};
+
+/// What ERSPAN II and III say of when a frame passed the mirrored port (draft-foschiano-erspan).
+#[derive(Clone, Copy, Debug)]
+pub struct Erspan {
+    pub session: MirrorSession,
+    /// GRE's sequence number, which counts the session's frames.
+    pub number: Option<u32>,
+    /// The switch's clock. Only type III has it.
+    pub stamp: Option<(u32, Granularity)>,
+}
+
+/// A mirror's outer addresses and session ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MirrorSession(Addresses, u16);
+
+/// The unit of a switch's timestamps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Granularity {
+    HundredMicroseconds,
+    HundredNanoseconds,
+    /// The nanoseconds of IEEE 1588's time.
+    Ieee1588,
+    /// Whatever the switch is set to.
+    Configured,
+}
+
+impl Erspan {
+    /// `inner` is what the parser found after the datagram's tunnel header.
+    #[inline(always)]
+    pub(crate) fn of(datagram: &Datagram<'_>, inner: Rest<'_>) -> Option<Erspan> {
+        use Granularity::*;
+        use gre_flag::{CHECKSUM, KEY, SEQUENCE};
+        let &[flags, _, high, low] = datagram.payload.peek().ok()?;
+        let is_erspan = matches!(u16::from_be_bytes([high, low]), ERSPAN_I_OR_II | ERSPAN_III);
+        if datagram.protocol != protocol::GRE || !is_erspan {
+            return None;
+        }
+        let numbered = datagram.payload.skip(4 + optional(flags, CHECKSUM | KEY, 4));
+        let number = numbered.peek::<4>().ok().filter(|_| flags & SEQUENCE != 0).map(|bytes| be32(bytes, 0));
+        let header = numbered.skip(optional(flags, SEQUENCE, 4)).data;
+        // Its length tells the type, as `erspan` has decided it.
+        let header = &header[..header.len().checked_sub(inner.data.len())?];
+        let session = MirrorSession(datagram.addresses, be16(header.first_chunk::<8>()?, 2) & 0x3ff);
+        let units = [HundredMicroseconds, HundredNanoseconds, Ieee1588, Configured];
+        let stamp = header
+            .first_chunk::<12>()
+            .map(|header| (be32(header, 4), units[usize::from(header[11] >> 1 & 3)]));
+        (number.is_some() || stamp.is_some()).then_some(Erspan { session, number, stamp })
+    }
+}
 
 /// ERSPAN I, II or III. Some switches send II or III under the wrong GRE type, or without the sequence number
 /// that should set them apart from I, so the ERSPAN header's own version overrules GRE.

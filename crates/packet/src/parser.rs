@@ -1,23 +1,42 @@
 //! Walks a frame's headers down to the innermost TCP header.
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, Simd, dispatch};
 
 use crate::fragments::{Fragments, HEAD_LEN};
 use crate::ip::{Datagram, Fragment, protocol};
-use crate::layer::{Layer, Rest};
-use crate::{Frame, Packet, Parsed, Skip, link, parse_plain, tcp, tunnel};
+use crate::layer::{Layer, Next, Rest};
+use crate::{Erspan, Frame, Packet, Parsed, Skip, Way, Wrapping, link, plain, tcp, tunnel};
 
 /// The most headers that one frame may have. It bounds the work and the recursion.
 pub(crate) const MAX_HEADERS: u32 = 64;
 
-/// Turns one tap's frames into packets. Its only state is the fragments that it is waiting to complete.
-#[derive(Debug, Default)]
+/// Turns one tap's frames into packets. It remembers the fragments that it is waiting to complete.
+#[derive(Debug)]
 pub struct Parser {
+    /// How many nested tunnels it enters if no [tunnel ends](crate::tunnel_ends) are named.
+    pub depth: u8,
     fragments: Fragments,
     trailer: tcp::Trailer,
+    way: Way,
+}
+
+/// It enters any number of tunnels, so its packets must not be counted in records.
+impl Default for Parser {
+    fn default() -> Parser {
+        Parser::to_depth(u8::MAX)
+    }
 }
 
 impl Parser {
+    pub fn to_depth(depth: u8) -> Parser {
+        Parser {
+            depth,
+            fragments: Fragments::default(),
+            trailer: tcp::Trailer::default(),
+            way: Way::default(),
+        }
+    }
+
     /// Gives exactly one packet or one reason for every frame.
     #[inline]
     pub fn parse(&mut self, frame: &Frame<'_>) -> Result<Packet, Skip> {
@@ -30,11 +49,30 @@ impl Parser {
     /// written field by field stalls the CPU. After a skip, `out` is unchanged.
     #[inline(always)]
     pub fn parse_into(&mut self, frame: &Frame<'_>, out: &mut Parsed) -> Result<(), Skip> {
-        dispatch!(Level::new(), simd => parse_plain(simd, frame, 0, out))
-            .unwrap_or_else(|| self.walk_into(frame, out))
+        dispatch!(Level::new(), simd => self.parse_plain(simd, frame, 0, out))
+            .map_or_else(|| self.walk_into(frame, out), |(outcome, _)| outcome)
     }
 
-    /// The same without trying [`parse_plain`] first.
+    /// [`parse_plain`](crate::parse_plain) to this parser's depth. It also says whether the frame's [`Wrapping`] is
+    /// `Tunnel`, and leaves mirrors' tunnels and unread ones to the walk.
+    #[inline(always)]
+    pub fn parse_plain<S: Simd>(
+        &self,
+        simd: S,
+        frame: &Frame<'_>,
+        time: u32,
+        out: &mut Parsed,
+    ) -> Option<(Result<(), Skip>, bool)> {
+        plain::parse_to_depth(simd, frame, self.depth, time, out)
+    }
+
+    /// What the last [walk](Parser::walk_into) has met.
+    #[inline(always)]
+    pub fn way(&self) -> &Way {
+        &self.way
+    }
+
+    /// [`Parser::parse_into`] without trying [`Parser::parse_plain`] first.
     #[inline(always)]
     pub fn walk_into(&mut self, frame: &Frame<'_>, out: &mut Parsed) -> Result<(), Skip> {
         // Passing the fields one by one lets the caller keep the frame in registers.
@@ -50,10 +88,17 @@ impl Parser {
         time_us: u64,
         out: &mut Parsed,
     ) -> Outcome {
+        let Parser { depth, fragments, trailer, way } = self;
+        way.clear();
         let frame = Rest::of(data, wire_len);
         let (layer, rest) = link::first(link, frame).map_err(|skip| frame.blame(skip))?;
-        Walk { fragments: &mut self.fragments, trailer: &mut self.trailer, time_us, headers: 0, out }
-            .layers(layer, rest)
+        let mut walk =
+            Walk { fragments, trailer, way, depth: *depth, is_read: true, time_us, headers: 0, out };
+        match walk.layers(layer, rest) {
+            // Nothing that a stranger sends may look like a lost segment.
+            Err(skip) if !walk.is_read && skip != Skip::Tunnel => Err(Skip::NotTcp),
+            outcome => outcome,
+        }
     }
 }
 
@@ -63,6 +108,10 @@ type Outcome = Result<(), Skip>;
 struct Walk<'a> {
     fragments: &'a mut Fragments,
     trailer: &'a mut tcp::Trailer,
+    way: &'a mut Way,
+    depth: u8,
+    /// False inside a tunnel that is not read. The walk goes on only to see whether there is TCP, and changes nothing.
+    is_read: bool,
     time_us: u64,
     headers: u32,
     out: &'a mut Parsed,
@@ -73,6 +122,33 @@ impl Walk<'_> {
     fn count_header(&mut self) -> Result<(), Skip> {
         self.headers += 1;
         if self.headers > MAX_HEADERS { Err(Skip::Malformed) } else { Ok(()) }
+    }
+
+    #[inline(always)]
+    fn believes(&self, datagram: &Datagram<'_>) -> bool {
+        self.is_read && datagram.addresses.are_tunnel_ends(self.way.depth() < self.depth)
+    }
+
+    #[inline(always)]
+    fn tunnel<'d>(&mut self, datagram: &Datagram<'d>) -> Next<'d> {
+        self.is_read = self.believes(datagram);
+        let (layer, rest) = tunnel::enter(datagram).map_err(|skip| datagram.payload.blame(skip))?;
+        if self.is_read && self.way.depth() == 0 {
+            (self.way.wrapping, self.way.erspan) = match tunnel::is_for_mirrors(datagram) {
+                true => (Wrapping::Mirror, Erspan::of(datagram, rest)),
+                false => (Wrapping::Tunnel, None),
+            };
+        }
+        self.way.tunnels.push(datagram.addresses);
+        Ok((layer, rest))
+    }
+
+    #[inline(always)]
+    fn tcp(&mut self, datagram: &Datagram<'_>) -> Outcome {
+        match self.is_read {
+            true => tcp::read(datagram, self.trailer, self.out),
+            false => Err(if tcp::is_well_formed(datagram) { Skip::Tunnel } else { Skip::NotTcp }),
+        }
     }
 
     /// The common headers are all read in this one loop, so that what is left of the frame stays in registers.
@@ -90,9 +166,9 @@ impl Walk<'_> {
                     if datagram.fragment.is_some() || datagram.starts_with_extension() {
                         return self.with_extensions(datagram);
                     } else if datagram.protocol == protocol::TCP {
-                        return tcp::read(&datagram, self.trailer, self.out);
+                        return self.tcp(&datagram);
                     }
-                    tunnel::enter(&datagram).map_err(|skip| datagram.payload.blame(skip))?
+                    self.tunnel(&datagram)?
                 }
             };
         }
@@ -102,22 +178,27 @@ impl Walk<'_> {
     fn with_extensions(&mut self, mut datagram: Datagram<'_>) -> Outcome {
         while datagram.fragment.is_none() && datagram.starts_with_extension() {
             self.count_header()?;
-            datagram.read_extension().map_err(|skip| datagram.payload.blame(skip))?;
+            let believes = self.believes(&datagram);
+            self.way.is_mobile |=
+                datagram.read_extension(believes).map_err(|skip| datagram.payload.blame(skip))?;
         }
         if let Some(fragment) = datagram.fragment {
             return self.fragment(&Datagram { excess: 0, ..datagram }, fragment);
         }
         if datagram.protocol == protocol::TCP {
-            return tcp::read(&datagram, self.trailer, self.out);
+            return self.tcp(&datagram);
         }
-        let (layer, rest) = tunnel::enter(&datagram).map_err(|skip| datagram.payload.blame(skip))?;
+        let (layer, rest) = self.tunnel(&datagram)?;
         self.layers(layer, rest)
     }
 
     /// A datagram is counted with the fragment that makes its TCP header and length known.
     #[cold]
     fn fragment(&mut self, datagram: &Datagram<'_>, fragment: Fragment) -> Outcome {
-        if fragment.offset == 0 {
+        if !self.is_read {
+            let first = (fragment.offset == 0).then(|| Rest::new(datagram.payload.data, None));
+            return first.and_then(|first| self.reassembled(datagram, first)).unwrap_or(Err(Skip::NotTcp));
+        } else if fragment.offset == 0 {
             // A tunnel's first fragment is enough, because the packet inside states its own length.
             if let Some(outcome) = self.reassembled(datagram, Rest::new(datagram.payload.data, None)) {
                 return outcome;
@@ -139,7 +220,13 @@ impl Walk<'_> {
 
     /// Parses what is known of a fragmented datagram's payload. `None` if that is too little.
     fn reassembled(&mut self, datagram: &Datagram<'_>, payload: Rest<'_>) -> Option<Outcome> {
+        let (depth, is_read) = (self.way.tunnels.len(), self.is_read);
         let outcome = self.with_extensions(Datagram { fragment: None, payload, ..*datagram });
-        (outcome != Err(Skip::Truncated)).then_some(outcome)
+        if outcome == Err(Skip::Truncated) {
+            self.way.tunnels.truncate(depth);
+            self.is_read = is_read;
+            return None;
+        }
+        Some(outcome)
     }
 }

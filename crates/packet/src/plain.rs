@@ -82,7 +82,8 @@ const STAMPS: [u8; 16] = [15, 14, 13, 12, 11, 10, 9, 8, 0, 0, 0, 0, 0, 0, 0, 0];
 
 /// Parses TCP in Ethernet, if IP has no options, extensions or fragments and the TCP header was captured whole. Tags and
 /// UDP tunnels may lie between. It also knows UDP that is no tunnel. For any other frame it returns `None`.
-/// Unless it finds a packet, it leaves `out` alone. `time` is for [`Brief::time`].
+/// Unless it finds a packet, it leaves `out` alone. `time` is for [`Brief::time`]. It reads the tunnels that a default
+/// [`Parser`](crate::Parser) does.
 #[inline(always)]
 pub fn parse_plain<S: Simd>(
     simd: S,
@@ -90,22 +91,36 @@ pub fn parse_plain<S: Simd>(
     time: u32,
     out: &mut Parsed,
 ) -> Option<Result<(), Skip>> {
+    parse_to_depth(simd, frame, u8::MAX, time, out).map(|(outcome, _)| outcome)
+}
+
+/// The same for a parser of this `depth`. It also says whether the frame came in a tunnel, which is never one that is
+/// made for mirrors.
+#[inline(always)]
+pub(crate) fn parse_to_depth<S: Simd>(
+    simd: S,
+    frame: &Frame<'_>,
+    depth: u8,
+    time: u32,
+    out: &mut Parsed,
+) -> Option<(Result<(), Skip>, bool)> {
     if frame.link_type != link_type::ETHERNET || cfg!(target_endian = "big") {
         return None;
     }
     let (data, len) = (frame.data, frame.wire_len.max(frame.data.len() as u32));
     if is_plain(simd, data.first_chunk()?, !0) {
-        return read(simd, data, len, time, out).map(Ok);
+        return read(simd, data, len, time, out).map(|()| (Ok(()), false));
     }
     std::hint::cold_path();
     if data[12..14] == ether_type::VLAN.to_be_bytes() && is_plain(simd, data[4..].first_chunk()?, !0) {
-        return read(simd, &data[4..], len, time, out).map(Ok);
+        return read(simd, &data[4..], len, time, out).map(|()| (Ok(()), false));
     }
-    match unwrap(data, len)? {
-        Ok((inner, len)) if is_plain(simd, inner.first_chunk()?, 0) => {
-            read(simd, inner, len, time, out).map(Ok)
+    match unwrap(data, len, depth)? {
+        (Some((inner, len)), is_tunnelled) if is_plain(simd, inner.first_chunk()?, 0) => {
+            read(simd, inner, len, time, out).map(|()| (Ok(()), is_tunnelled))
         }
-        other => other.err().map(Err),
+        (Some(_), _) => None,
+        (None, is_tunnelled) => Some((Err(Skip::NotTcp), is_tunnelled)),
     }
 }
 
@@ -125,12 +140,15 @@ fn is_plain<S: Simd>(simd: S, head: &[u8; 54], typed: u16) -> bool {
 }
 
 /// The frame from 14 bytes before the first IP header that is not a UDP tunnel's, and at most how long its packet is on the wire.
-/// It takes the walk's own steps, but only its usual ones.
+/// `None` if it is UDP and no tunnel.
+type Inner<'a> = Option<(&'a [u8], u32)>;
+
+/// Takes the walk's own steps, but only its usual ones. It also says whether it has entered a tunnel.
 #[inline(never)]
-fn unwrap(data: &[u8], len: u32) -> Option<Result<(&[u8], u32), Skip>> {
+fn unwrap(data: &[u8], len: u32, depth: u8) -> Option<(Inner<'_>, bool)> {
     // The most that outer headers may leave out of their lengths. More may be offload's further segments.
     const MAX_EXCESS: u32 = tcp::MIN_OFFLOADED_LEN / 2;
-    let (mut layer, mut rest, mut excess) = (Layer::Ethernet, Rest::of(data, len), 0);
+    let (mut layer, mut rest, mut excess, mut entered) = (Layer::Ethernet, Rest::of(data, len), 0, 0);
     for _ in 0..8 {
         let is_v6 = rest.data.first_chunk::<10>()?[0] >> 4 == 6;
         let own_type = select(is_v6, ether_type::IPV6, ether_type::IPV4);
@@ -139,14 +157,19 @@ fn unwrap(data: &[u8], len: u32) -> Option<Result<(&[u8], u32), Skip>> {
         } else if rest.data[select(is_v6, 6, 9)] != protocol::UDP {
             let start = (rest.data.as_ptr().addr() - data.as_ptr().addr()).checked_sub(14)?;
             let inner = data.get(start..start + 14 + rest.data.len()).filter(|_| !rest.binding)?;
-            return Some(Ok((inner, rest.len?.saturating_add(MAX_EXCESS))));
+            return Some((Some((inner, rest.len?.saturating_add(MAX_EXCESS))), entered > 0));
         } else {
             let datagram = layer.datagram(rest)?.ok().filter(|datagram| datagram.fragment.is_none())?;
             excess = datagram.excess.checked_add(excess).filter(|&excess| excess <= MAX_EXCESS)?;
-            match tunnel::enter(&datagram) {
-                Err(Skip::NotTcp) => return Some(Err(Skip::NotTcp)),
+            let next = match tunnel::enter(&datagram) {
+                Err(Skip::NotTcp) => return Some((None, entered > 0)),
                 next => next.ok()?,
+            };
+            if !datagram.addresses.are_tunnel_ends(entered < depth) || tunnel::is_for_mirrors(&datagram) {
+                return None;
             }
+            entered += 1;
+            next
         };
     }
     None

@@ -17,11 +17,20 @@ pub enum Skip {
     Malformed,
     /// The capture's link type is not one that the parser knows.
     UnknownLink,
+    /// TCP inside a tunnel that is not [read](crate::tunnel_ends).
+    Tunnel,
 }
 
 impl Skip {
-    pub const ALL: [Skip; 6] =
-        [Skip::NotIp, Skip::NotTcp, Skip::Fragment, Skip::Truncated, Skip::Malformed, Skip::UnknownLink];
+    pub const ALL: [Skip; 7] = [
+        Skip::NotIp,
+        Skip::NotTcp,
+        Skip::Fragment,
+        Skip::Truncated,
+        Skip::Malformed,
+        Skip::UnknownLink,
+        Skip::Tunnel,
+    ];
 
     pub fn as_str(self) -> &'static str {
         match self {
@@ -31,18 +40,37 @@ impl Skip {
             Skip::Truncated => "truncated",
             Skip::Malformed => "malformed",
             Skip::UnknownLink => "unknown_link",
+            Skip::Tunnel => "tunnel",
         }
     }
 }
 
 /// Skipped frames by reason.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<u64>", into = "Vec<u64>")]
 pub struct SkipCounts([u64; Skip::ALL.len()]);
+
+/// New reasons come last, so a tap's history from before one has a shorter list.
+impl From<Vec<u64>> for SkipCounts {
+    fn from(counts: Vec<u64>) -> SkipCounts {
+        SkipCounts(std::array::from_fn(|at| counts.get(at).copied().unwrap_or(0)))
+    }
+}
+
+impl From<SkipCounts> for Vec<u64> {
+    fn from(counts: SkipCounts) -> Vec<u64> {
+        counts.0.into()
+    }
+}
 
 impl SkipCounts {
     #[inline]
     pub fn add(&mut self, skip: Skip) {
         self.0[skip as usize] += 1;
+    }
+
+    pub fn tunnels(&self) -> u64 {
+        self.0[Skip::Tunnel as usize]
     }
 
     pub fn total(&self) -> u64 {

@@ -63,6 +63,15 @@ pub(crate) fn read(datagram: &Datagram<'_>, trailer: &mut Trailer, out: &mut Par
     Ok(())
 }
 
+/// Whether the payload of `datagram` is a sound TCP segment, as far as it was captured.
+pub(crate) fn is_well_formed(datagram: &Datagram<'_>) -> bool {
+    let len = datagram.payload.len.unwrap_or(u32::MAX);
+    match datagram.payload.peek() {
+        Ok(fields) => lengths(fields, len).is_some(),
+        Err(_) => len >= FIXED_LEN as u32,
+    }
+}
+
 /// The length of the long trailer that an appliance appends to a tap's frames, once a frame has shown it.
 #[derive(Debug, Default)]
 pub(crate) struct Trailer(u32);

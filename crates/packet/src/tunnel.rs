@@ -3,56 +3,38 @@
 use crate::ip::{Datagram, protocol};
 use crate::layer::{Layer, Next, Rest, be16, out_of_line};
 use crate::tag::{self, ether_type};
-use crate::{Skip, guess, mirror};
+use crate::{Skip, UdpTunnel, guess, mirror};
 
-mod port {
-    pub const L2TP: u16 = 1701;
-    pub const GTP_U: u16 = 2152;
-    pub const TEREDO: u16 = 3544;
-    pub const LISP: u16 = 4341;
-    pub const GRE: u16 = 4754;
-    pub const VXLAN: u16 = 4789;
-    pub const VXLAN_GPE: u16 = 4790;
-    pub const CAPWAP_DATA: u16 = 5247;
-    pub const GUE: u16 = 6080;
-    pub const GENEVE: u16 = 6081;
-    pub const MPLS: u16 = 6635;
-    /// Linux's default, from before the standard.
-    pub const LINUX_VXLAN: u16 = 8472;
-    pub const JUNIPER_MIRROR: u16 = 30030;
-    pub const TZSP: u16 = 37008;
-    /// Inside a Cisco ACI fabric.
-    pub const ACI_VXLAN: u16 = 48879;
+pub(crate) const ERSPAN_I_OR_II: u16 = 0x88be;
+pub(crate) const ERSPAN_III: u16 = 0x22eb;
+const SPECTRUM_MIRROR: u16 = 0x8949;
+
+/// The flags that announce GRE's optional fields, each of four bytes, in the order of those fields.
+pub(crate) mod gre_flag {
+    pub const CHECKSUM: u8 = 0x80;
+    pub const KEY: u8 = 0x20;
+    pub const SEQUENCE: u8 = 0x10;
 }
 
-const ERSPAN_I_OR_II: u16 = 0x88be;
-const ERSPAN_III: u16 = 0x22eb;
-
 /// Whether a datagram's tunnel is one that only mirrors use.
+#[inline(always)]
 pub(crate) fn is_for_mirrors(datagram: &Datagram<'_>) -> bool {
-    datagram.payload.peek::<4>().is_ok_and(|header| {
-        matches!(
-            (datagram.protocol, be16(header, 2)),
-            (protocol::GRE, ERSPAN_I_OR_II | ERSPAN_III) | (protocol::UDP, port::TZSP | port::JUNIPER_MIRROR)
-        )
+    datagram.payload.peek::<4>().is_ok_and(|header| match datagram.protocol {
+        protocol::GRE => matches!(be16(header, 2), ERSPAN_I_OR_II | ERSPAN_III | SPECTRUM_MIRROR),
+        protocol::UDP => matches!(
+            UdpTunnel::on(be16(header, 0), be16(header, 2)),
+            Some(UdpTunnel::Tzsp | UdpTunnel::JuniperMirror)
+        ),
+        _ => false,
     })
 }
 
-/// Steps over the tunnel header that a datagram's payload starts with, if its ends are believed.
+/// Steps over the tunnel header that a datagram's payload starts with, whoever sent it.
 #[inline(always)]
 pub(crate) fn enter<'a>(datagram: &Datagram<'a>) -> Next<'a> {
-    match datagram.addresses.are_tunnel_ends() {
-        true => enter_any(datagram.protocol, datagram.payload),
-        false => Err(Skip::NotTcp),
-    }
-}
-
-/// The same for an IP payload of this protocol, whoever sent it.
-#[inline(always)]
-pub(crate) fn enter_any(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
-    match ip_protocol {
-        protocol::UDP => udp(rest),
-        _ => out_of_line(other_than_udp(ip_protocol, rest)),
+    match datagram.protocol {
+        protocol::UDP => udp(datagram.payload),
+        ip_protocol => out_of_line(other_than_udp(ip_protocol, datagram.payload)),
     }
 }
 
@@ -75,44 +57,41 @@ fn other_than_udp(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
 fn udp(rest: Rest<'_>) -> Next<'_> {
     let ports = rest.peek::<4>()?;
     let rest = rest.skip(8);
-    match (be16(ports, 0), be16(ports, 2)) {
-        (_, port::VXLAN | port::LINUX_VXLAN | port::VXLAN_GPE) => vxlan(rest),
-        (_, port::GENEVE) => geneve(rest),
-        (_, port::MPLS) => Ok((Layer::Typed(ether_type::MPLS), rest)),
-        (_, port::GRE) => out_of_line(gre(rest)),
-        // These answer to whichever port the peer sent from.
-        (_, port::GTP_U) | (port::GTP_U, _) => gtp_u(rest),
-        (_, port::L2TP) | (port::L2TP, _) => out_of_line(l2tp(rest)),
-        (source, destination) => out_of_line(on_rare_port(source, destination, rest)),
+    match UdpTunnel::on(be16(ports, 0), be16(ports, 2)).ok_or(Skip::NotTcp)? {
+        UdpTunnel::Vxlan => vxlan(rest),
+        UdpTunnel::Geneve => geneve(rest),
+        UdpTunnel::Mpls => Ok((Layer::Typed(ether_type::MPLS), rest)),
+        UdpTunnel::GtpU => gtp_u(rest),
+        kind => out_of_line(rarer_over_udp(kind, rest)),
     }
 }
 
-/// A client may have picked any of these ports for DNS or QUIC, and the headers are too plain to tell.
 #[inline(never)]
-fn on_rare_port(source: u16, destination: u16, rest: Rest<'_>) -> Next<'_> {
-    guess::confirmed(match (source, destination) {
-        (_, port::TZSP) => mirror::tzsp(rest),
-        (_, port::JUNIPER_MIRROR) => mirror::juniper(rest),
-        (_, port::LISP) => Ok((Layer::Ip, rest.skip(8))),
-        (_, port::ACI_VXLAN) => Ok((Layer::Ethernet, rest.skip(8))),
-        (_, port::GUE) => gue(rest),
-        (_, port::CAPWAP_DATA) | (port::CAPWAP_DATA, _) => capwap(rest),
-        (_, port::TEREDO) | (port::TEREDO, _) => teredo(rest),
-        _ => Err(Skip::NotTcp),
+fn rarer_over_udp(kind: UdpTunnel, rest: Rest<'_>) -> Next<'_> {
+    // A client may have picked a tunnel's port for DNS or QUIC, and most of these headers are too plain to tell.
+    guess::confirmed(match kind {
+        UdpTunnel::Gre => return gre(rest),
+        UdpTunnel::L2tp => return l2tp(rest),
+        UdpTunnel::Tzsp => mirror::tzsp(rest),
+        UdpTunnel::JuniperMirror => mirror::juniper(rest),
+        UdpTunnel::Lisp => Ok((Layer::Ip, rest.skip(8))),
+        UdpTunnel::AciVxlan => Ok((Layer::Ethernet, rest.skip(8))),
+        UdpTunnel::Gue => gue(rest),
+        UdpTunnel::Capwap => capwap(rest),
+        UdpTunnel::Teredo => teredo(rest),
+        UdpTunnel::Vxlan | UdpTunnel::Geneve | UdpTunnel::Mpls | UdpTunnel::GtpU => Err(Skip::NotTcp),
     }?)
 }
 
 /// The bytes taken by optional fields of `each` bytes, one for every bit of `mask` set in `flags`.
-fn optional(flags: u8, mask: u8, each: usize) -> usize {
+pub(crate) fn optional(flags: u8, mask: u8, each: usize) -> usize {
     (flags & mask).count_ones() as usize * each
 }
 
 /// RFC 2890, and version 1 from RFC 2637.
 fn gre(rest: Rest<'_>) -> Next<'_> {
-    const CHECKSUM: u8 = 0x80;
+    use gre_flag::{CHECKSUM, KEY, SEQUENCE};
     const ROUTED: u8 = 0x40;
-    const KEY: u8 = 0x20;
-    const SEQUENCE: u8 = 0x10;
     const ACKNOWLEDGMENT: u8 = 0x80;
     const WCCP: u16 = 0x883e;
 
@@ -126,6 +105,8 @@ fn gre(rest: Rest<'_>) -> Next<'_> {
     match be16(header, 2) {
         ERSPAN_I_OR_II => mirror::erspan(if flags & SEQUENCE == 0 { 1 } else { 2 }, rest),
         ERSPAN_III => mirror::erspan(3, rest),
+        // NVIDIA's Spectrum switches put a header of their own before the frame.
+        SPECTRUM_MIRROR => Ok((Layer::Ethernet, rest.skip(22))),
         // Version 2 puts a redirect header before the packet.
         WCCP => Ok((Layer::Ip, rest.skip(if rest.peek::<1>()?[0] >> 4 == 4 { 0 } else { 4 }))),
         // In GRE, the EtherType comes before the metadata.

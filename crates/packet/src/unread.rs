@@ -84,7 +84,7 @@ impl TcpSearch {
     /// What to say if TCP was found, but a tenth of the frames or more have the same obstacle.
     pub fn warning(&self) -> Option<String> {
         let (obstacle, percent) = self.most_frequent(10).filter(|_| self.has_found)?;
-        Some(format!("{percent}% of its first frames are skipped: {obstacle}"))
+        Some(format!("{percent}% of its first frames are skipped: {}", obstacle.with_advice()))
     }
 
     fn most_frequent(&self, least_percent: u64) -> Option<(Obstacle, u64)> {
@@ -99,7 +99,7 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
         Skip::UnknownLink => Some(Obstacle::LinkType(frame.link_type)),
         Skip::Truncated => Some(Obstacle::SnapLength),
         Skip::Malformed => Some(Obstacle::Malformed),
-        Skip::Fragment => None,
+        Skip::Fragment | Skip::Tunnel => None,
         Skip::NotIp | Skip::NotTcp => otherwise,
     };
     let mut next = link::first(frame.link_type, Rest::of(frame.data, frame.wire_len));
@@ -114,7 +114,7 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
             Some(Err(skip)) => return stopped(skip, Some(Obstacle::Malformed)),
             Some(Ok(mut datagram)) => {
                 while datagram.fragment.is_none() && datagram.starts_with_extension() {
-                    if let Err(skip) = datagram.read_extension() {
+                    if let Err(skip) = datagram.read_extension(false) {
                         return stopped(skip, None);
                     }
                 }
@@ -127,8 +127,8 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
                     );
                 }
                 let (protocol, payload) = (datagram.protocol, datagram.payload);
-                let inner = tunnel::enter_any(protocol, payload);
-                if inner.is_ok() && !datagram.addresses.are_tunnel_ends() {
+                let inner = tunnel::enter(&datagram);
+                if inner.is_ok() && !datagram.addresses.are_tunnel_ends(true) {
                     return Some(Obstacle::TunnelEnds);
                 }
                 (inner, unknown_tunnel(protocol, payload))
@@ -191,6 +191,18 @@ fn link_name(link_type: u16) -> Option<&'static str> {
         252 => Some("Wireshark's exported PDUs"),
         253 => Some("Netlink"),
         _ => None,
+    }
+}
+
+impl Obstacle {
+    /// What it is, and the option that may remove it.
+    pub fn with_advice(self) -> String {
+        match self {
+            Obstacle::UdpPort(port) if udp_name(port).is_none() => {
+                format!("{self}, unless `--tunnel-port KIND={port}` names its kind")
+            }
+            _ => self.to_string(),
+        }
     }
 }
 

@@ -86,6 +86,10 @@ impl Status {
             (outbox_wait_us.unwrap_or(0) / SECOND, "seconds for which a file has waited for the sink"),
             (self.unreadable_files.len() as u64, "unpublished files that cannot be read"),
             (self.count_taps(|tap| tap.all_refused), "taps with all packets refused"),
+            (
+                self.count_taps(TapStatus::needs_tunnel_ends),
+                "live taps that skip a tenth of their frames for unnamed tunnels",
+            ),
         ]);
         is_evicting
             .then(|| "connections are being evicted for want of memory".into())
@@ -194,6 +198,10 @@ pub struct TapStatus {
 }
 
 impl TapStatus {
+    pub fn needs_tunnel_ends(&self) -> bool {
+        self.state == TapState::Live && self.books.as_ref().is_some_and(|books| books.needs_tunnel_ends)
+    }
+
     pub fn has_full_spool(&self) -> bool {
         self.state != TapState::Retired && self.spool.is_some_and(|spool| spool.full)
     }

@@ -61,8 +61,8 @@ impl Record {
         }
         let is_missing = |tap| self.missing_taps.binary_search(tap).is_ok();
         let spares_counts = |reason| {
-            use PartialReason::{AfterGap, TapBehind, TapGap, Unwatched};
-            matches!(reason, TapGap | TapBehind | AfterGap | Unwatched)
+            use PartialReason::{AfterGap, SkippedTunnel, TapBehind, TapGap, Unwatched};
+            matches!(reason, TapGap | TapBehind | AfterGap | Unwatched | SkippedTunnel)
         };
         let touches_counts = !self.partial_reasons.iter().all(spares_counts)
             || (self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing)
@@ -186,6 +186,7 @@ text_enum! {
         TapBehind = "tap_behind",
         AfterGap = "after_gap",
         Unwatched = "unwatched",
+        SkippedTunnel = "skipped_tunnel",
     }
 }
 

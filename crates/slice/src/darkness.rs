@@ -106,18 +106,24 @@ impl Darkness {
     }
 
     /// Says what is known once every frame before `now_us` is in: the time before which no darkness will
-    /// turn out to have begun, and the darkness that goes on at that time.
-    pub fn at(&self, now_us: u64, activity: &Activity) -> (u64, Option<Range<u64>>) {
+    /// turn out to have begun, and the darkness that goes on at that time. `is_busy` is [`Self::is_busy`].
+    pub fn at(&self, now_us: u64, is_busy: impl FnOnce() -> bool) -> (u64, Option<Range<u64>>) {
         if let Some(Suspect { span_us, .. }) = &self.suspect
             && now_us <= span_us.end + PAUSE_US
         {
             return (span_us.start.min(now_us), None);
         }
         match now_us.saturating_sub(self.last_frame_us) {
-            _ if !self.is_busy(activity) => (now_us, None),
+            _ if !is_busy() => (now_us, None),
             ..DARK_US => (self.last_frame_us.min(now_us), None),
             _ => (now_us, Some(self.last_frame_us..now_us)),
         }
+    }
+
+    /// False if [`at`](Self::at) would surely find no darkness.
+    #[inline(always)]
+    pub fn may_be_dark(&self, now_us: u64) -> bool {
+        now_us.saturating_sub(self.last_frame_us) >= DARK_US
     }
 
     #[cold]
@@ -268,7 +274,8 @@ mod tests {
 
         /// The watermark, and since when the tap is dark.
         fn at(&self, now_ms: u64) -> (u64, Option<u64>) {
-            let (watermark_us, dark_us) = self.darkness.at(START_US + now_ms * MILLISECOND, &self.activity);
+            let (watermark_us, dark_us) =
+                self.darkness.at(START_US + now_ms * MILLISECOND, || self.darkness.is_busy(&self.activity));
             (ms(watermark_us), dark_us.map(|us| ms(us.start)))
         }
     }
@@ -390,7 +397,7 @@ mod tests {
             let darkness = Darkness { was_busy, ..Darkness::new() };
             let mut tap = Tap { darkness, activity: Activity::default(), dark_ms: Vec::new() };
             tap.traffic(0..200, 20);
-            let dark_us = tap.darkness.at(START_US + 4 * SECOND, &tap.activity).1;
+            let dark_us = tap.darkness.at(START_US + 4 * SECOND, || tap.darkness.is_busy(&tap.activity)).1;
             assert_eq!(dark_us.map(|us| ms(us.start)), was_busy.then_some(190));
             tap.traffic(300..400, 20);
             tap.traffic(900..1100, 20);

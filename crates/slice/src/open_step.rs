@@ -25,6 +25,9 @@ pub trait Cutter {
 
     /// Packets may be missing in this time, which begins no earlier than the last packet.
     fn add_gap(&mut self, gap_us: Range<u64>);
+
+    /// TCP has been skipped at this time, in a tunnel that may be real.
+    fn add_skipped_tunnel(&mut self, time_us: u64);
 }
 
 /// The runs of the packets since the last seal.

@@ -199,6 +199,12 @@ impl<R: Read + Seek> SpoolReader<R> {
             }
             slices.push(Slice { shard, packets: check(&bytes)?, bytes });
         }
-        Ok(Batch { from_us: entry.from_us, to_us: entry.to_us, lossy: entry.lossy, slices })
+        Ok(Batch {
+            from_us: entry.from_us,
+            to_us: entry.to_us,
+            lossy: entry.lossy,
+            slices,
+            ..Batch::default()
+        })
     }
 }

@@ -93,7 +93,7 @@ impl World<'_> {
         if live && is_late && self.scenario.wrong_clock.is_none() {
             next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
             buffer.push(
-                Batch { from_us: 0, to_us: batches[next_batch - 1].to_us, lossy: true, slices: Vec::new() },
+                Batch { from_us: 0, to_us: batches[next_batch - 1].to_us, lossy: true, ..Batch::default() },
                 self.steady(),
             );
         }
@@ -228,7 +228,7 @@ impl World<'_> {
         {
             let lost = live && batch.to_us < agent.losing_until_us;
             let batch =
-                if lost { Batch { lossy: true, slices: Vec::new(), ..*batch } } else { batch.clone() };
+                if lost { Batch { lossy: true, slices: Vec::new(), ..batch.clone() } } else { batch.clone() };
             agent.pushed.push(batch.clone());
             buffer.push(batch, now);
             agent.next_batch += 1;

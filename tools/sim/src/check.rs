@@ -264,7 +264,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             }
             PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
             // No simulated tap reads a capture.
-            PartialReason::Unwatched => true,
+            PartialReason::Unwatched | PartialReason::SkippedTunnel => true,
             // Alone, these are compared with the reference.
             PartialReason::Overflow | PartialReason::Ambiguous => false,
         };

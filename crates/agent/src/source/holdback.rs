@@ -57,7 +57,7 @@ mod tests {
     /// Which of ten batches of 100 µs are lossy, if a loss is reported after the fifth.
     fn lossy(delay_us: u64) -> Vec<u64> {
         let batch =
-            |at: u64| Batch { from_us: 100 * at, to_us: 100 * at + 100, lossy: false, slices: Vec::new() };
+            |at: u64| Batch { from_us: 100 * at, to_us: 100 * at + 100, lossy: false, ..Batch::default() };
         let (mut holdback, mut passed) = (Holdback::new(delay_us), Vec::new());
         for at in 0..10 {
             if at == 5 {
@@ -80,14 +80,14 @@ mod tests {
     fn a_batch_that_comes_late_has_waited_already() {
         let mut holdback = Holdback::new(250);
         holdback.handle_time(450, 450);
-        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, slices: Vec::new() };
+        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, ..Batch::default() };
         assert_eq!(holdback.pass(vec![batch(0), batch(200)], 400).len(), 1);
     }
 
     #[test]
     fn a_batch_does_not_wait_for_the_end_of_a_later_one() {
         let mut holdback = Holdback::new(250);
-        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, slices: Vec::new() };
+        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, ..Batch::default() };
         assert!(holdback.pass(vec![batch(0), batch(200)], 449).is_empty());
         assert_eq!(holdback.pass(Vec::new(), 450).len(), 1);
     }

@@ -83,7 +83,11 @@ impl LiveFeed {
             return;
         }
         if let Some(obstacle) = self.search.obstacle() {
-            tracing::error!(tap = self.shared.name, "no TCP could be read so far: {obstacle}");
+            tracing::error!(
+                tap = self.shared.name,
+                "no TCP could be read so far: {}",
+                obstacle.with_advice()
+            );
         } else if let Some(warning) = self.search.warning() {
             tracing::warn!(tap = self.shared.name, "{warning}");
         }

@@ -69,7 +69,8 @@ impl Source {
     pub fn recorded(recording: Recording, pace: Option<Pace>, faults: Faults) -> Source {
         let tunnel_ends =
             crosstap_packet::tunnel_ends().map_or_else(String::new, |ends| format!(" {ends:?}"));
-        let describe = |id| format!("{id} {:?}{tunnel_ends}", faults.outages_us);
+        let ports = crosstap_packet::tunnel_ports().map_or_else(String::new, |ports| format!(" {ports:?}"));
+        let describe = |id| format!("{id} {:?}{tunnel_ends}{ports}", faults.outages_us);
         let resumable_feed =
             recording.id.map(|id| with_steps(recording::hash(describe(id).as_bytes()), recording.steps));
         Source::new(resumable_feed, Kind::Played(recording, Playback { pace, live: false, faults }))

@@ -50,10 +50,13 @@ impl EarlyReader for IntoBatches<'_> {
     fn start(&self, tap: &CapturedTap) -> Option<Feed> {
         let IntoBatches(config) = self;
         let key = config.credentials(&Identity::Tap(tap.name.clone())).ok()?.hash_key();
-        Some(Feed::new(Sharding::new(key, config.shards), config.batch.as_micros() as u64))
+        let mut feed = Feed::new(Sharding::new(key, config.shards), config.batch.as_micros() as u64);
+        feed.set_tunnel_depth(tap.tunnel_depth);
+        Some(feed)
     }
 
     fn finish(&self, _: &CapturedTap, mut feed: Feed) -> Option<Batches> {
+        feed.flush();
         feed.batcher.finish();
         let batches = std::iter::from_fn(|| feed.batcher.poll_batch()).collect();
         Some(Batches { batches, counters: feed.counters().clone() })

@@ -264,7 +264,8 @@ impl Interface {
                     self.losses.handle_unhandled(stamp_ns);
                 }
                 let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
-                let skip = || Parser::default().parse(&Frame { time_us: 0, link_type, wire_len, data }).err();
+                let skip =
+                    || Parser::to_depth(0).parse(&Frame { time_us: 0, link_type, wire_len, data }).err();
                 let segment_len = match found.merged {
                     Merged::Nothing => None,
                     Merged::Segments(len) => Some(len),

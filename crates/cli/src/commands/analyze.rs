@@ -16,8 +16,9 @@ use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_slice::ParseCounters;
 use humantime::{format_duration, parse_duration};
 
-use crate::arguments::{Timeouts, TunnelEnds};
+use crate::arguments::Timeouts;
 use crate::counters::{MAX_TAPS_LISTED, describe_reading};
+use crate::tunnels::Tunnels;
 use crate::unwatched::{self, Complete};
 use crate::{agents, output, process};
 
@@ -45,7 +46,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
     #[command(flatten)]
-    tunnel_ends: TunnelEnds,
+    tunnels: Tunnels,
     #[command(flatten)]
     complete: Complete,
     #[command(flatten)]
@@ -62,7 +63,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.tunnel_ends.apply();
+    args.tunnels.apply()?;
     let settings = args.settings()?;
     let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
@@ -172,6 +173,13 @@ fn print_counters(outcome: &Outcome, out: Option<&str>) {
     }
     if outcome.unwatched > 0 {
         eprintln!("{} of them are partial as `unwatched`: {}", outcome.unwatched, unwatched::EXPLANATION);
+    }
+    let unnamed = &outcome.counters.unnamed;
+    if crosstap_packet::tunnel_ends().is_none() && !unnamed.all().is_empty() {
+        eprintln!(
+            "TCP in tunnels that are not named was skipped, so one-way records of those times are partial. {}",
+            unnamed.advice()
+        );
     }
     if outcome.evicted > 0 {
         eprintln!(

@@ -17,6 +17,7 @@ use crosstap_traffic::Profile;
 
 use crate::agents::{self, AgentArgs};
 use crate::arguments::{LocalMemory, Timeouts};
+use crate::tunnels::Tunnels;
 use crate::unwatched::{self, Complete};
 use crate::{counters, output, process};
 
@@ -45,9 +46,12 @@ pub struct Args {
     memory: LocalMemory,
     #[command(flatten)]
     timeouts: Timeouts,
+    #[command(flatten)]
+    tunnels: Tunnels,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    args.tunnels.apply()?;
     let began = Instant::now();
     let (files, mut recordings) = if args.files.is_empty() {
         (None, agents::generate(&args.generate))

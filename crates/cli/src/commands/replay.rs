@@ -11,7 +11,8 @@ use crosstap_traffic::Profile;
 use humantime::parse_duration;
 
 use crate::agents::{self, AgentArgs};
-use crate::arguments::{ConfigFile, TunnelEnds};
+use crate::arguments::ConfigFile;
+use crate::tunnels::Tunnels;
 use crate::unwatched::Complete;
 use crate::{counters, process};
 
@@ -45,7 +46,7 @@ pub struct Args {
     #[arg(long, value_name = "NAME=AT+FOR", value_parser = parse_window)]
     outage: Vec<(String, Range<u64>)>,
     #[command(flatten)]
-    tunnel_ends: TunnelEnds,
+    tunnels: Tunnels,
     #[command(flatten)]
     complete: Complete,
     #[command(flatten)]
@@ -53,7 +54,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.tunnel_ends.apply();
+    args.tunnels.apply()?;
     let config = args.config.load()?;
     let recordings = match args.generate.as_ref() {
         Some(profile) if args.live && !agents::names_its_start(profile) => {

@@ -13,6 +13,7 @@ use crosstap_protocol::status::{
 use crosstap_report::text::{Format, RowPrinter, Value};
 
 use crate::arguments::ConfigFile;
+use crate::counters::MAX_TAPS_LISTED;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -107,6 +108,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     };
     print_taps("REFUSED", |tap| tap.all_refused, "none of the packets is being counted")?;
     print_taps("spool full", TapStatus::has_full_spool, "packets that are not counted are lost")?;
+    print_tunnels(out, &status.taps)?;
     if status.pieces_short_of_copies > 0 {
         writeln!(
             out,
@@ -157,6 +159,23 @@ pub fn describe_settings(status: &Status) -> String {
     };
     let source = if status.settings.max_lag_from_file { "from the file" } else { "by `admin set`" };
     format!("idle-timeout {idle_timeout} and resume-window {resume_window}{from}; max-lag {max_lag} {source}")
+}
+
+/// Names the ends of the tunnels that taps skip, the taps that skip most first.
+fn print_tunnels(out: &mut impl Write, taps: &[TapStatus]) -> io::Result<()> {
+    let skipped = |tap: &TapStatus| tap.books.as_ref().map_or(0, |books| books.skipped.tunnels());
+    let mut taps =
+        Vec::from_iter(taps.iter().filter(|tap| tap.state != TapState::Retired && skipped(tap) > 0));
+    taps.sort_by_key(|tap| std::cmp::Reverse((tap.needs_tunnel_ends(), skipped(tap))));
+    for (tap, books) in taps.iter().filter_map(|tap| Some((tap, tap.books.as_ref()?))).take(MAX_TAPS_LISTED) {
+        let label = if tap.needs_tunnel_ends() { "TUNNELS" } else { "tunnels" };
+        let (name, frames, option) = (&tap.name, skipped(tap), books.unnamed_tunnels.option());
+        writeln!(
+            out,
+            "{label:<11}{name}: skipped {frames} frames with TCP in unnamed tunnels. The busiest: `{option}`"
+        )?;
+    }
+    Ok(())
 }
 
 fn print_stopped(out: &mut impl Write, shards: &[StoppedShard]) -> io::Result<()> {

@@ -13,7 +13,8 @@ use crosstap_config::{Config, Identity, NodeEntry};
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::agents::{self, AgentArgs};
-use crate::arguments::{ConfigFile, TunnelEnds};
+use crate::arguments::ConfigFile;
+use crate::tunnels::Tunnels;
 use crate::unwatched::Complete;
 use crate::{counters, process};
 
@@ -62,7 +63,7 @@ pub struct Args {
     #[arg(long, value_name = "SIZE", conflicts_with_all = ["read", "generate"])]
     ring_size: Option<ByteSize>,
     #[command(flatten)]
-    tunnel_ends: TunnelEnds,
+    tunnels: Tunnels,
     #[command(flatten)]
     complete: Complete,
     #[command(flatten)]
@@ -70,7 +71,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    args.tunnel_ends.apply();
+    args.tunnels.apply()?;
     let config = args.config.load()?;
     let taps = match (&args.generate, &args.name[..]) {
         (Some(profile), _) => args.generated(&config, profile)?,

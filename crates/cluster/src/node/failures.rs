@@ -38,6 +38,7 @@ impl Failures {
                 from_us: step_start_us,
                 to_us: step_start_us + length_us,
                 lossy: true,
+                tunnels_us: Vec::new(),
                 slices: vec![slice],
             };
             let mut bytes = Vec::new();

@@ -6,6 +6,7 @@
 //! | header | horizon, clock, evictions so far, and the times before which earlier deltas' entries are void |
 //! | patches | from version 3 on: see `patches` |
 //! | outages | all of them |
+//! | skipped tunnels | from version 4 on: all their spans |
 //! | filter | the generations that changed |
 //! | IPv4 | the other changed compact and full entries, whole; from version 3 on the new blocks of `brief`; then key and sibling id of those that left early |
 //! | IPv6 | the same |
@@ -37,7 +38,7 @@ use crate::table::entry::{Entry, Tracked};
 use crate::table::paged::Table;
 
 /// A restore reads every version from 1 on.
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 impl Tracker {
     /// Switches on the change tracking that [`Tracker::take_delta`] needs. Call it before the first delta.
@@ -51,7 +52,8 @@ impl Tracker {
             table.changed() * (2 + N + S::TYPICAL_BYTES)
         }
         let TrackerState { outages, filter, removals, patches, .. } = &self.state;
-        160 + size_of_val(outages.all())
+        168 + size_of_val(outages.all())
+            + size_of_val(outages.tunnels.all())
             + patches.log_bytes()
             + filter.changed_bytes()
             + self.state.dormant_bytes_estimate()
@@ -103,6 +105,8 @@ impl Tracker {
         for outage in outages.all() {
             put(out, [outage.tap.map_or(u64::MAX, u64::from), outage.start_us, outage.end_us]);
         }
+        put(out, [outages.tunnels.all().len() as u64]);
+        outages.tunnels.all().iter().for_each(|span| put(out, [span.start, span.end]));
         put_filter(filter, deleted_us, out);
         baselines.prefetch();
         put_store(&mut self.v4, &removals.named[0], patches, baselines, *horizon_us, out);

@@ -138,6 +138,7 @@ impl ClockGuard {
         }
         if self.skew_us.is_some() {
             self.move_watermark(clocks.cluster_us());
+            self.feed.flush();
             self.feed.batcher.advance(clocks.cluster_us());
         }
     }
@@ -222,6 +223,7 @@ impl ClockGuard {
     /// Seals the open step, the rest of which nobody will capture.
     pub fn close(&mut self) -> Guarded {
         let end_us = self.newest_us.max(self.watermark_us);
+        self.feed.flush();
         self.feed.batcher.declare_gap(end_us + 1);
         self.feed.batcher.advance(end_us + self.step_us);
         let batches = std::iter::from_fn(|| self.feed.batcher.poll_batch()).collect();
@@ -265,6 +267,7 @@ impl ClockGuard {
     }
 
     fn delivery(&mut self, batches: Vec<Batch>) -> Guarded {
+        self.strays.flush();
         self.strays.batcher.finish();
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
         let mut fresh = Feed::new(self.sharding.clone(), self.step_us);

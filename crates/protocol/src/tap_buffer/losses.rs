@@ -116,7 +116,7 @@ mod tests {
             buffer.counters_mut().capture_drops = Some(second + 1);
             let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
             buffer.push(
-                Batch { from_us: second * SECOND, to_us: (second + 1) * SECOND, lossy: false, slices },
+                Batch { from_us: second * SECOND, to_us: (second + 1) * SECOND, slices, ..Batch::default() },
                 SteadyTime::ZERO,
             );
         }

@@ -18,6 +18,8 @@ pub(super) struct ShardQueue {
     pub gaps: Spans,
     /// See [`Gaps::unread`].
     pub unread: Spans,
+    /// See [`Gaps::tunnels`].
+    pub tunnels: Spans,
     /// The node that owns the shard, while it is connected.
     pub route: Option<usize>,
     /// The same, also while it is not.
@@ -54,6 +56,7 @@ impl ShardQueue {
         if committed_us >= self.committed_us {
             (self.committed_us, self.refused) = (committed_us, refused);
             self.gaps.forget_before(committed_us);
+            self.tunnels.forget_before(committed_us);
         }
         // Any owner is better than none: a cluster that is recovered from an older state counts its versions anew.
         let starts_over = assigned_version > self.assigned_version || self.route.is_none();
@@ -125,6 +128,7 @@ impl ShardQueue {
             gaps: Gaps {
                 missed: gaps,
                 unread: self.unread.clipped(self.sent_us + u64::from(slice.is_some())..to_us),
+                tunnels: self.tunnels.clipped(self.sent_us..to_us),
             },
             slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),
             packets: slice.map_or(0, |slice| slice.packets),

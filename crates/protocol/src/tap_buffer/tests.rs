@@ -19,7 +19,13 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
     for step in 0..STEPS {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
         buffer.push(
-            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices },
+            Batch {
+                from_us: step * SECOND,
+                to_us: (step + 1) * SECOND,
+                lossy: false,
+                slices,
+                ..Batch::default()
+            },
             SteadyTime::ZERO,
         );
     }
@@ -107,7 +113,13 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
     for (step, now_ms) in (0..).zip([0, 100, 350, 600, 2000]) {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
         buffer.push(
-            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices },
+            Batch {
+                from_us: step * SECOND,
+                to_us: (step + 1) * SECOND,
+                lossy: false,
+                slices,
+                ..Batch::default()
+            },
             SteadyTime::ZERO,
         );
         let last =
@@ -127,7 +139,10 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
         let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
         let bytes = Bytes::from(vec![0; slice_kib << 10]);
         let slices = (0..32).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
-        buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+        buffer.push(
+            Batch { from_us: 0, to_us: SECOND, lossy: false, slices, ..Batch::default() },
+            SteadyTime::ZERO,
+        );
         buffer.handle_connected(0);
         buffer.handle_message(
             0,
@@ -188,7 +203,10 @@ fn connect(buffer: &mut TapBuffer, node: usize) {
 fn push(buffer: &mut TapBuffer, second: u64) {
     let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
     let (from_us, to_us) = (buffer.captured_us(), (second + 1) * SECOND);
-    buffer.push(Batch { from_us, to_us, lossy: false, slices }, SteadyTime::from_micros(to_us));
+    buffer.push(
+        Batch { from_us, to_us, lossy: false, slices, ..Batch::default() },
+        SteadyTime::from_micros(to_us),
+    );
 }
 
 fn ack(assigned_version: u64, committed_s: u64, refused: Spans) -> ToTap {
@@ -254,7 +272,10 @@ fn provisional_batches_reach_no_node_and_can_be_taken_back() {
 fn a_slice_that_no_frame_can_hold_is_dropped_and_leaves_a_gap() {
     let buffer = &mut tap(false);
     let slices = vec![Slice { shard: 0, packets: 7, bytes: vec![0; MAX_FEED_FRAME_BYTES].into() }];
-    buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+    buffer.push(
+        Batch { from_us: 0, to_us: SECOND, lossy: false, slices, ..Batch::default() },
+        SteadyTime::ZERO,
+    );
     connect(buffer, 0);
     buffer.handle_message(0, ack(1, 0, Spans::default()));
     let messages = sent(buffer, 0);
@@ -344,7 +365,7 @@ fn worst_lag_s(delivers_every: u64, analyses_every: u64, breaks_every: u64) -> u
         let slices = vec![Slice { shard: 0, packets: 1, bytes: vec![0; 300 << 10].into() }];
         let (from_us, to_us) = (second * SECOND, (second + 1) * SECOND);
         let now = SteadyTime::from_micros(to_us);
-        buffer.push(Batch { from_us, to_us, lossy: false, slices }, now);
+        buffer.push(Batch { from_us, to_us, lossy: false, slices, ..Batch::default() }, now);
         let mut watermark_us = 0;
         while let Some(message) = buffer.poll_transmit(0, now) {
             match message {
@@ -388,7 +409,10 @@ fn the_step_that_a_node_waits_for_is_sent_only_as_far_as_its_credit_reaches() {
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     let bytes = Bytes::from(vec![0; MIB]);
     let slices = (0..64).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
-    buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+    buffer.push(
+        Batch { from_us: 0, to_us: SECOND, lossy: false, slices, ..Batch::default() },
+        SteadyTime::ZERO,
+    );
     buffer.handle_connected(0);
     buffer.handle_message(0, welcome(false));
     let ack =
@@ -415,7 +439,10 @@ fn tap_with_a_step(shards: u16) -> TapBuffer {
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     let bytes = Bytes::from(vec![0; 64 << 10]);
     let slices = (0..shards).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
-    buffer.push(Batch { from_us: 0, to_us: SECOND, lossy: false, slices }, SteadyTime::ZERO);
+    buffer.push(
+        Batch { from_us: 0, to_us: SECOND, lossy: false, slices, ..Batch::default() },
+        SteadyTime::ZERO,
+    );
     buffer.handle_connected(0);
     buffer.handle_message(0, welcome(false));
     buffer
@@ -475,7 +502,16 @@ fn lags_in_parts_s(window: u64, slice_ms: u64, one_way_ms: u64) -> (u64, u64) {
         let now = SteadyTime::from_micros(ms * 1000);
         if ms % 1000 == 0 && ms > 1000 {
             let slices = (0..SHARDS).map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
-            buffer.push(Batch { from_us: ms * 1000 - SECOND, to_us: ms * 1000, lossy: false, slices }, now);
+            buffer.push(
+                Batch {
+                    from_us: ms * 1000 - SECOND,
+                    to_us: ms * 1000,
+                    lossy: false,
+                    slices,
+                    ..Batch::default()
+                },
+                now,
+            );
         }
         let before = received_messages;
         while let Some((_, slices)) = to_node.pop_front_if(|(due_ms, _)| *due_ms <= ms) {
@@ -533,7 +569,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
     let at = |second| SteadyTime::from_micros(second * SECOND);
     let push = |buffer: &mut TapBuffer, step, second| {
         let batch =
-            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, slices: Vec::new() };
+            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, ..Batch::default() };
         buffer.push(batch, at(second));
     };
     let ages_s = |buffer: &mut TapBuffer, second| match buffer.poll_transmit(0, at(second)) {
@@ -591,7 +627,7 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
                     buffer.first_frame_us = 5 * SECOND + 7;
                 }
                 let (from_us, to_us) = (second * SECOND, (second + 1) * SECOND);
-                buffer.push(Batch { from_us, to_us, lossy: false, slices: Vec::new() }, SteadyTime::ZERO);
+                buffer.push(Batch { from_us, to_us, lossy: false, ..Batch::default() }, SteadyTime::ZERO);
                 if second == welcomed_after_s {
                     let mut message = welcome(took_over);
                     if let ToTap::Welcome { was_dark, .. } = &mut message {

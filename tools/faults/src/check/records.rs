@@ -180,7 +180,7 @@ impl Judge<'_> {
                     (Check::Evictions, excuses.memory_short)
                 }
                 // No tap here reads a capture.
-                PartialReason::Unwatched => (Check::PartialHasCause, false),
+                PartialReason::Unwatched | PartialReason::SkippedTunnel => (Check::PartialHasCause, false),
                 // These come from the packets themselves, so it takes missing packets to change them.
                 PartialReason::Overflow | PartialReason::Ambiguous => (
                     Check::PartialHasCause,

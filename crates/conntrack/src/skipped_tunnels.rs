@@ -1,0 +1,34 @@
+//! The times at which some tap skipped TCP in tunnels that may be real.
+//!
+//! A one-way record of such a time has the reason `skipped_tunnel`, since its other direction may have been among that.
+//! No other record does: anyone can send such packets.
+
+use std::ops::Range;
+
+use crosstap_record::Path;
+
+/// Sorted spans that neither overlap nor touch. Every window that is asked about ends at or after the horizon, so of
+/// those that began before it only the last is kept.
+#[derive(Default)]
+pub(crate) struct SkippedTunnels(Vec<Range<u64>>);
+
+impl SkippedTunnels {
+    pub fn all(&self) -> &[Range<u64>] {
+        &self.0
+    }
+
+    pub fn declare(&mut self, new: Range<u64>, horizon_us: u64) {
+        let first = self.0.partition_point(|span| span.end < new.start);
+        let last = self.0.partition_point(|span| span.start <= new.end).max(first);
+        let joined = self.0[first..last].iter().fold(new, |a, b| a.start.min(b.start)..a.end.max(b.end));
+        self.0.splice(first..last, [joined]);
+        self.0.drain(..self.0.partition_point(|span| span.start < horizon_us).saturating_sub(1));
+    }
+
+    /// Whether a record with this window and path is marked.
+    #[inline]
+    pub fn touch(&self, window: &Range<u64>, path: impl FnOnce() -> Path) -> bool {
+        let next = self.0.iter().find(|span| span.end > window.start);
+        next.is_some_and(|span| span.start < window.end) && path() == Path::OneWay
+    }
+}

@@ -1,0 +1,252 @@
+//! Undoes what the network between a switch and the tap has done to an ERSPAN mirror.
+//!
+//! While such frames come, all of the tap's packets wait here. They leave in the order of their session's sequence
+//! numbers, and with the delay taken off that the switch's timestamps show. A number that never comes is a loss.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crosstap_packet::{Erspan, Marks, MirrorSession, Parsed};
+use crosstap_timing::MILLISECOND;
+
+use super::switch_clock::{Reading, SwitchClock};
+
+/// How long a frame waits at least. One that was delayed by more cannot be put back.
+const HOLD_US: u64 = 500 * MILLISECOND;
+/// How often frames are let go.
+const ROUND_US: u64 = 250 * MILLISECOND;
+/// With this many frames waiting, which take 5 MiB, the older half goes early.
+const MAX_HELD: usize = 1 << 15;
+/// A switch may count a session's frames once for each line card or direction. A number that is this far from all the
+/// session's counters begins another.
+const MAX_LEAP: u64 = 1 << 16;
+const MAX_COUNTERS: usize = 8;
+/// Beyond this many, the sessions that have no frame waiting are forgotten.
+const MAX_SESSIONS: usize = 1024;
+
+/// A frame that waits.
+#[derive(Clone, Copy)]
+pub(super) struct Held {
+    /// A frame without TCP still has its number.
+    pub packet: Option<Parsed>,
+    pub time_us: u64,
+    /// Frames may be missing between this time and its own.
+    pub lost_since_us: Option<u64>,
+    arrival_us: u64,
+    /// Counts arrivals, to order the frames of one microsecond.
+    turn: u64,
+    /// Its sequence number, unwrapped.
+    number: i64,
+    ticks: Option<u32>,
+    is_restamped: bool,
+}
+
+#[derive(Default)]
+pub(super) struct MirrorOrder {
+    sessions: BTreeMap<MirrorSession, Vec<Counter>>,
+    /// The frames of no session.
+    others: Counter,
+    held: usize,
+    turns: u64,
+    /// `None` while nothing waits. Else all frames before this time have left.
+    released_us: Option<u64>,
+    last_mirrored_us: u64,
+    /// Half of [`MAX_HELD`] had arrived by this time.
+    half_full_us: u64,
+}
+
+impl MirrorOrder {
+    /// While frames wait, the time before which none does.
+    #[inline(always)]
+    pub fn released_us(&self) -> Option<u64> {
+        self.released_us
+    }
+
+    /// Takes a frame. `is_lost` says that it may have held a packet that could not be read.
+    pub fn push(&mut self, time_us: u64, packet: Option<Parsed>, erspan: Option<Erspan>, is_lost: bool) {
+        (self.held, self.turns) = (self.held + 1, self.turns + 1);
+        if self.held == MAX_HELD / 2 {
+            self.half_full_us = time_us;
+        }
+        let mut frame = Held {
+            packet,
+            time_us,
+            lost_since_us: is_lost.then_some(time_us),
+            arrival_us: time_us,
+            turn: self.turns,
+            number: 0,
+            ticks: erspan.and_then(|erspan| Some(erspan.stamp?.0)),
+            is_restamped: false,
+        };
+        let Some(erspan) = erspan else { return self.others.held.push_back(frame) };
+        self.released_us.get_or_insert(time_us.saturating_sub(HOLD_US));
+        self.last_mirrored_us = time_us;
+        let counters = self.sessions.entry(erspan.session).or_default();
+        let distances = counters.iter().map(|counter| counter.distance(erspan.number, &frame));
+        let nearest = distances.zip(0..).filter_map(|(distance, at)| Some((distance?, at))).min();
+        if let Some((_, at)) = nearest {
+            return counters[at].insert(erspan, frame);
+        }
+        // The switch may have started over, or many frames may be missing.
+        frame.lost_since_us = counters.iter().map(|counter| counter.last_us).max().or(frame.lost_since_us);
+        if counters.len() == MAX_COUNTERS {
+            counters.retain(|counter| !counter.held.is_empty());
+        }
+        match counters.len() {
+            MAX_COUNTERS => self.others.held.push_back(frame),
+            _ => counters.push_mut(Counter::new(erspan.number)).insert(erspan, frame),
+        }
+    }
+
+    /// The frames that have waited long enough at `now_us`, in time order.
+    #[inline(always)]
+    pub fn poll(&mut self, now_us: u64) -> Vec<Held> {
+        match self.released_us {
+            None => Vec::new(),
+            Some(_) if now_us.saturating_sub(self.last_mirrored_us) >= HOLD_US => self.flush(),
+            Some(_) if self.held >= MAX_HELD => self.release(self.half_full_us.saturating_add(1), now_us),
+            Some(released_us) if now_us.saturating_sub(released_us) >= HOLD_US + ROUND_US => {
+                self.release(now_us - HOLD_US, now_us)
+            }
+            Some(_) => Vec::new(),
+        }
+    }
+
+    /// All the frames.
+    pub fn flush(&mut self) -> Vec<Held> {
+        let frames = self.release(u64::MAX, 0);
+        self.released_us = None;
+        frames
+    }
+
+    #[inline(never)]
+    fn release(&mut self, before_us: u64, now_us: u64) -> Vec<Held> {
+        let mut frames = Vec::new();
+        for counter in self.sessions.values_mut().flatten().chain([&mut self.others]) {
+            counter.set_times();
+            counter.release(before_us, &mut frames);
+        }
+        frames.sort_by_key(|frame| (frame.time_us, frame.turn));
+        if self.sessions.len() > MAX_SESSIONS {
+            self.sessions.retain(|_, counters| counters.iter().any(|counter| !counter.held.is_empty()));
+        }
+        self.held -= frames.len();
+        (self.released_us, self.half_full_us) = (self.released_us.max(Some(before_us)), now_us);
+        frames
+    }
+}
+
+/// The frames that one counter of a switch has numbered, or frames without numbers.
+#[derive(Default)]
+struct Counter {
+    /// In the order of their numbers.
+    held: VecDeque<Held>,
+    numbers: Option<Numbers>,
+    clock: Option<SwitchClock>,
+    last_us: u64,
+}
+
+#[derive(Clone, Copy)]
+struct Numbers {
+    highest: i64,
+    /// Switches that do not count leave the field constant.
+    has_moved: bool,
+    /// The number and time of the last frame that has left.
+    released: Option<(i64, u64)>,
+}
+
+impl Numbers {
+    fn unwrapped(&self, number: u32) -> i64 {
+        self.highest + i64::from(number.wrapping_sub(self.highest as u32) as i32)
+    }
+}
+
+impl Counter {
+    fn new(number: Option<u32>) -> Counter {
+        let numbers =
+            number.map(|number| Numbers { highest: number.into(), has_moved: false, released: None });
+        Counter { numbers, ..Counter::default() }
+    }
+
+    /// How far a frame's number is from the highest. `None` if this counter cannot have given it.
+    fn distance(&self, number: Option<u32>, frame: &Held) -> Option<u64> {
+        let Some((numbers, number)) = self.numbers.zip(number) else {
+            return (self.numbers.is_none() && number.is_none()).then_some(0);
+        };
+        let number = numbers.unwrapped(number);
+        let distance = number.abs_diff(numbers.highest);
+        // The network may deliver a frame twice.
+        let content =
+            |frame: &Held| frame.packet.map(|packet| (packet.flow, packet.brief.seq(), packet.brief.ack));
+        let is_free = || match self.held.binary_search_by_key(&number, |held| held.number) {
+            Ok(at) => content(&self.held[at]) == content(frame),
+            Err(_) => numbers.released.is_none_or(|(released, _)| released < number),
+        };
+        let fits = number > numbers.highest || (distance == 0 && !numbers.has_moved) || is_free();
+        (fits && distance < MAX_LEAP).then_some(distance)
+    }
+
+    fn insert(&mut self, erspan: Erspan, mut frame: Held) {
+        self.last_us = frame.arrival_us;
+        if let Some((ticks, granularity)) = erspan.stamp {
+            let reading = Reading { arrival_us: frame.arrival_us, ticks };
+            self.clock.take_if(|clock| clock.granularity != granularity);
+            self.clock.get_or_insert_with(|| SwitchClock::new(granularity, reading)).compare(reading);
+        }
+        if let Some((numbers, number)) = self.numbers.as_mut().zip(erspan.number) {
+            frame.number = numbers.unwrapped(number);
+            numbers.has_moved |= frame.number != numbers.highest;
+            numbers.highest = numbers.highest.max(frame.number);
+        }
+        match self.held.back() {
+            Some(last) if last.number > frame.number => {
+                self.held.insert(self.held.partition_point(|held| held.number <= frame.number), frame);
+            }
+            _ => self.held.push_back(frame),
+        }
+    }
+
+    /// Gives each frame its time by all that has arrived so far, and leaves them in time order.
+    fn set_times(&mut self) {
+        let reading = |frame: &Held| Some(Reading { arrival_us: frame.arrival_us, ticks: frame.ticks? });
+        let readings = self.held.iter().filter_map(reading);
+        let delays = self.clock.as_mut().and_then(|clock| clock.calibrate(readings, HOLD_US));
+        let precision_us = delays.as_ref().map_or(0, |delays| delays.precision_us());
+        let is_numbered = self.numbers.is_some_and(|numbers| numbers.has_moved);
+        let mut next = (u64::MAX, u64::MAX);
+        for frame in self.held.iter_mut().rev() {
+            let delay_us =
+                delays.as_ref().zip(reading(frame)).map_or(0, |(delays, reading)| delays.of(reading));
+            frame.is_restamped = delay_us > HOLD_US;
+            frame.time_us = frame.arrival_us.saturating_sub(if frame.is_restamped { 0 } else { delay_us });
+            if is_numbered {
+                // It passed the switch before its successor did, but nothing tells how long before.
+                frame.is_restamped |= frame.time_us.saturating_sub(next.0) > precision_us;
+                next = next.min((frame.time_us, frame.turn));
+                (frame.time_us, frame.turn) = next;
+            }
+        }
+        if !is_numbered {
+            self.held.make_contiguous().sort_by_key(|frame| (frame.time_us, frame.turn));
+        }
+    }
+
+    fn release(&mut self, before_us: u64, out: &mut Vec<Held>) {
+        while let Some(mut frame) =
+            self.held.pop_front_if(|frame| frame.time_us < before_us || before_us == u64::MAX)
+        {
+            if let Some(numbers) = &mut self.numbers
+                && let Some((last, last_us)) = numbers.released.replace((frame.number, frame.time_us))
+                && frame.number > last + 1
+            {
+                frame.lost_since_us = Some(last_us);
+            }
+            if let Some(packet) = frame.packet.as_mut().filter(|_| frame.is_restamped) {
+                packet.brief.add_marks(Marks::RESTAMPED);
+            }
+            out.push(frame);
+        }
+        if self.held.is_empty() {
+            self.held.shrink_to_fit();
+        }
+    }
+}

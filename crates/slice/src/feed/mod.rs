@@ -1,0 +1,395 @@
+//! From frames to packets and batches, with every frame accounted for.
+
+mod mirror_order;
+mod switch_clock;
+mod tunnel_watch;
+
+use std::num::NonZeroU16;
+use std::ops::Range;
+
+use crosstap_packet::{
+    BusiestTunnels, Erspan, Frame, Marks, Parsed, Parser, Skip, SkipCounts, Stations, Wrapping, tunnel_ends,
+};
+use fearless_simd::{Simd, dispatch};
+use serde::{Deserialize, Serialize};
+
+use self::mirror_order::{Held, MirrorOrder};
+use self::tunnel_watch::TunnelWatch;
+use crate::darkness::Darkness;
+use crate::open_step::Fill;
+use crate::{Batcher, Cutter, Sharding};
+
+/// What became of a tap's frames.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ParseCounters {
+    /// Frames that held a TCP segment.
+    pub packets: u64,
+    pub skipped: SkipCounts,
+    /// The packets among `packets` that came with a stand-in for their capture time.
+    pub restamped: u64,
+    /// Where the frames that were skipped as [`Skip::Tunnel`] came from.
+    pub unnamed: BusiestTunnels,
+}
+
+impl ParseCounters {
+    pub fn read(&self) -> u64 {
+        self.packets + self.skipped.total()
+    }
+
+    pub fn merge(&mut self, other: &ParseCounters) {
+        self.packets += other.packets;
+        self.skipped.merge(&other.skipped);
+        self.restamped += other.restamped;
+        self.unnamed.merge(&other.unnamed);
+    }
+}
+
+/// Turns one tap's frames into batches, and watches for darkness. Push frames and advance here. At the end,
+/// [`flush`](Self::flush) it. Finish and poll on `batcher`.
+pub struct Feed<C = Batcher> {
+    parser: Parser,
+    counters: ParseCounters,
+    /// Those of the last packet.
+    stations: Stations,
+    darkness: Darkness,
+    /// From the first packet that came in a tunnel.
+    tunnels: Option<Box<TunnelWatch>>,
+    mirror_order: MirrorOrder,
+    /// False if the capture leaves out the frames that its own host sends.
+    pub may_have_hosts_frames: bool,
+    pub batcher: C,
+}
+
+impl Feed {
+    pub fn new(sharding: Sharding, step_us: u64) -> Feed {
+        Feed::with(Batcher::new(sharding, step_us))
+    }
+
+    /// Says that every frame before `now_us` has been pushed. The batches stop short of a silence that may
+    /// yet turn out to be darkness, and of frames that wait to be put in order. Returns whether the tap is dark.
+    pub fn advance(&mut self, now_us: u64) -> bool {
+        self.release_due(now_us);
+        let activity = self.batcher.open_step().sorter.activity();
+        let link = self.darkness.at(now_us, || self.darkness.is_busy(activity));
+        let tunnels = self.tunnels.as_mut().map(|tunnels| tunnels.at(now_us));
+        let (mut watermark_us, mut is_dark) = (self.mirror_order.released_us().unwrap_or(now_us), false);
+        for (until_us, dark_us) in tunnels.into_iter().chain([link]) {
+            (watermark_us, is_dark) = (watermark_us.min(until_us), is_dark || dark_us.is_some());
+            self.add_gap(dark_us);
+        }
+        self.batcher.advance(watermark_us);
+        is_dark
+    }
+
+    /// Says whether the tap was busy before this feed began. Its first traffic then need not last to be busy.
+    pub fn set_was_busy(&mut self, was_busy: bool) {
+        self.darkness.was_busy = was_busy;
+    }
+
+    /// Whether a silence after the last frame is darkness.
+    pub fn is_busy(&mut self) -> bool {
+        self.darkness.is_busy(self.batcher.open_step().sorter.activity())
+            || self.tunnels.as_ref().is_some_and(|tunnels| tunnels.is_busy())
+    }
+
+    /// The time of the first frame that showed the mirror to work.
+    pub fn first_frame_us(&self) -> Option<u64> {
+        self.darkness.first_frame_us
+    }
+
+    /// The time of the last such frame, or zero.
+    pub fn last_frame_us(&self) -> u64 {
+        self.darkness.last_frame_us
+    }
+}
+
+impl<C: Cutter> Feed<C> {
+    pub fn with(batcher: C) -> Feed<C> {
+        Feed {
+            parser: Parser::to_depth(0),
+            counters: ParseCounters::default(),
+            stations: Stations::default(),
+            darkness: Darkness::new(),
+            tunnels: None,
+            mirror_order: MirrorOrder::default(),
+            may_have_hosts_frames: true,
+            batcher,
+        }
+    }
+
+    /// See [`Parser::depth`]. It is zero unless set.
+    pub fn set_tunnel_depth(&mut self, depth: u8) {
+        self.parser.depth = depth;
+    }
+
+    /// `restamped` says that the frame's time is a stand-in.
+    #[inline(always)]
+    pub fn push(&mut self, frame: &Frame, restamped: bool) {
+        if restamped {
+            self.push_other(*frame, true, &mut |_, _| ())
+        } else {
+            self.push_all(std::iter::once(*frame))
+        }
+    }
+
+    /// Takes frames that have their true times.
+    #[inline(always)]
+    pub fn push_all<'f>(&mut self, frames: impl Iterator<Item = Frame<'f>>) {
+        self.push_all_showing(frames, |_, _| ());
+    }
+
+    /// The same, and it shows `each` every packet with its frame's time.
+    #[inline(always)]
+    pub fn push_all_showing<'f>(
+        &mut self,
+        frames: impl Iterator<Item = Frame<'f>>,
+        each: impl FnMut(&Parsed, u64),
+    ) {
+        dispatch!(self.batcher.open_step().sorter.level, simd => self.push_with(simd, frames, each));
+    }
+
+    /// Plain frames that come in order, in the open window and after no silence, go through a loop that keeps all it
+    /// needs in registers.
+    #[inline(always)]
+    fn push_with<'f, S: Simd>(
+        &mut self,
+        simd: S,
+        mut frames: impl Iterator<Item = Frame<'f>>,
+        mut each: impl FnMut(&Parsed, u64),
+    ) {
+        loop {
+            let (open_us, origin_us, places) = self.batcher.open_step().free_places();
+            let is_plain = self.mirror_order.released_us().is_none();
+            let routine =
+                self.darkness.routine().filter(|&(last_us, _)| is_plain && last_us >= open_us.start);
+            let (mut last_us, pause_us, end_us) =
+                routine.map_or((0, 0, 0), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
+            let (first_us, mut free) = (last_us, places.iter_mut());
+            let (mut place, mut last_packet) = (free.next(), &[][..]);
+            let mut dark_us = None;
+            let interruption = loop {
+                let Some(out) = &mut place else { break None };
+                let Some(frame) = frames.next() else { break Some(None) };
+                let is_routine = frame.time_us.wrapping_sub(last_us) <= pause_us && frame.time_us < end_us;
+                let time = frame.time_us.wrapping_sub(origin_us) as u32;
+                let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
+                match (parsed, &mut self.tunnels) {
+                    (Some((Ok(()), false)), _) => (place, last_packet) = (free.next(), frame.data),
+                    (Some((Err(skip), false)), None) => self.counters.skipped.add(skip),
+                    (Some((outcome, is_tunnelled)), Some(tunnels)) => {
+                        std::hint::cold_path();
+                        dark_us = match is_tunnelled {
+                            true => tunnels.handle_tunnelled(
+                                frame.time_us,
+                                Wrapping::Tunnel,
+                                outcome.ok().map(|()| &**out),
+                            ),
+                            false => tunnels.handle_other(&frame, self.may_have_hosts_frames),
+                        };
+                        match outcome {
+                            Ok(()) => (place, last_packet) = (free.next(), frame.data),
+                            Err(skip) => self.counters.skipped.add(skip),
+                        }
+                        if dark_us.is_some() {
+                            last_us = frame.time_us;
+                            break None;
+                        }
+                    }
+                    _ => {
+                        std::hint::cold_path();
+                        break Some(Some(frame));
+                    }
+                }
+                last_us = frame.time_us;
+            };
+            self.stations.note(last_packet);
+            let left = free.len() + usize::from(place.is_some());
+            let taken = places.len() - left;
+            if last_us > first_us {
+                self.darkness.pass_frames(last_us);
+            }
+            for packet in &places[..taken] {
+                each(packet, origin_us.wrapping_add(packet.brief.time.into()));
+            }
+            if let Some(last) = places[..taken].last() {
+                let last_us = origin_us.wrapping_add(last.brief.time.into());
+                self.counters.packets += taken as u64;
+                self.batcher.open_step().accept_many(taken, last_us);
+            }
+            self.add_gap(dark_us);
+            match interruption {
+                Some(Some(frame)) => self.push_other(frame, false, &mut each),
+                Some(None) => return,
+                None => {}
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn push_other(
+        &mut self,
+        Frame { time_us, link_type, wire_len, data }: Frame,
+        restamped: bool,
+        each: &mut impl FnMut(&Parsed, u64),
+    ) {
+        self.push_fields(time_us, link_type, wire_len, data, restamped, each);
+    }
+
+    /// Passing the fields one by one lets the caller keep the frame in registers.
+    #[inline(never)]
+    fn push_fields(
+        &mut self,
+        time_us: u64,
+        link_type: u16,
+        wire_len: u32,
+        data: &[u8],
+        restamped: bool,
+        each: &mut impl FnMut(&Parsed, u64),
+    ) {
+        let outcome = self.take(&Frame { time_us, link_type, wire_len, data }, restamped);
+        if outcome.is_ok() {
+            each(self.batcher.next_place(), time_us);
+        }
+        self.pass_on(time_us, outcome);
+    }
+
+    /// Takes a frame that offload has merged, and counts each of its segments as a frame of its own.
+    pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
+        if let skipped @ Err(_) = self.take(frame, restamped) {
+            return self.pass_on(frame.time_us, skipped);
+        }
+        let parsed = *self.batcher.next_place();
+        for (packet, index) in parsed.packet(frame.time_us).split(segment_len).zip(0..) {
+            self.counters.packets += u64::from(index > 0);
+            self.counters.restamped += u64::from(index > 0 && restamped);
+            let place = self.batcher.next_place();
+            place.flow = parsed.flow;
+            place.set_segment(&packet.segment);
+            // The kernel merges nothing under a GRE sequence number, so these need no order.
+            self.hold_or_accept(frame.time_us, Ok(()), None);
+        }
+    }
+
+    /// Parses and counts a frame, and declares the darkness that it shows. Its packet is left in the batcher's next
+    /// place, since copying a packet that has just been parsed stalls the CPU for as long as the parsing took.
+    #[inline(always)]
+    fn take(&mut self, frame: &Frame, restamped: bool) -> Result<(), Skip> {
+        let time_us = frame.time_us;
+        self.release_due(time_us);
+        let packet = self.batcher.next_place();
+        let outcome = self.parser.walk_into(frame, packet);
+        let wrapping = self.parser.way().wrapping;
+        if outcome.is_ok() && wrapping != Wrapping::None {
+            self.tunnels.get_or_insert_with(|| Box::new(TunnelWatch::new()));
+        }
+        let tunnels_dark_us = self.tunnels.as_mut().and_then(|tunnels| match (wrapping, outcome) {
+            (Wrapping::None, Ok(())) => tunnels.dark_us(time_us),
+            (Wrapping::None, Err(_)) => {
+                tunnels.handle_other(frame, self.may_have_hosts_frames).or_else(|| tunnels.dark_us(time_us))
+            }
+            _ => tunnels.handle_tunnelled(time_us, wrapping, outcome.ok().map(|()| &*packet)),
+        });
+        match outcome {
+            Ok(()) => {
+                self.counters.packets += 1;
+                self.stations.note(frame.data);
+                if restamped {
+                    self.counters.restamped += 1;
+                    packet.brief.add_marks(Marks::RESTAMPED);
+                }
+            }
+            Err(skip) => self.count_skip(skip, time_us),
+        }
+        if !self.darkness.pass_frame(time_us) || tunnels_dark_us.is_some() {
+            self.judge_silence(frame, outcome.is_ok(), tunnels_dark_us);
+        }
+        outcome
+    }
+
+    #[inline(always)]
+    fn count_skip(&mut self, skip: Skip, time_us: u64) {
+        self.counters.skipped.add(skip);
+        if skip == Skip::Tunnel {
+            self.parser.way().unnamed_ends().for_each(|ends| self.counters.unnamed.add(ends, 1));
+            // An operator who gives a list says that all other tunnels are strangers'.
+            if tunnel_ends().is_none() {
+                self.batcher.add_skipped_tunnel(time_us);
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn judge_silence(&mut self, frame: &Frame, is_packet: bool, tunnels_dark_us: Option<Range<u64>>) {
+        let packet = *self.batcher.next_place();
+        let activity = self.batcher.open_step().sorter.activity();
+        let is_mirrors = is_packet || self.parser.way().wrapping != Wrapping::None;
+        let dark_us = if !is_mirrors && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.stations) {
+            // It shows that time has passed, but not that the mirror works.
+            self.darkness.at(frame.time_us, || self.darkness.is_busy(activity)).1
+        } else {
+            self.darkness.handle_frame(frame.time_us, is_packet, activity)
+        };
+        self.add_gap(tunnels_dark_us);
+        self.add_gap(dark_us);
+        *self.batcher.next_place() = packet;
+    }
+
+    #[inline(always)]
+    fn pass_on(&mut self, time_us: u64, outcome: Result<(), Skip>) {
+        self.hold_or_accept(time_us, outcome, self.parser.way().erspan);
+    }
+
+    #[inline(always)]
+    fn hold_or_accept(&mut self, time_us: u64, outcome: Result<(), Skip>, erspan: Option<Erspan>) {
+        // It may be a segment of any connection.
+        let is_lost = outcome == Err(Skip::Truncated);
+        if erspan.is_some() || (self.mirror_order.released_us().is_some() && (outcome.is_ok() || is_lost)) {
+            let packet = outcome.ok().map(|()| *self.batcher.next_place());
+            self.mirror_order.push(time_us, packet, erspan, is_lost);
+        } else if outcome.is_ok() {
+            self.batcher.accept(time_us);
+        } else if is_lost {
+            self.add_gap(Some(time_us..time_us.saturating_add(1)));
+        }
+    }
+
+    /// Gives the batcher the packets that wait to be put in order. Call it before the batcher is finished, or is moved
+    /// on to a gap.
+    pub fn flush(&mut self) {
+        let frames = self.mirror_order.flush();
+        self.release(frames);
+    }
+
+    #[inline(always)]
+    fn release_due(&mut self, now_us: u64) {
+        if self.mirror_order.released_us().is_some() {
+            let frames = self.mirror_order.poll(now_us);
+            self.release(frames);
+        }
+    }
+
+    #[inline(never)]
+    fn release(&mut self, frames: Vec<Held>) {
+        for Held { packet, time_us, lost_since_us, .. } in frames {
+            self.add_gap(lost_since_us.map(|since_us| since_us..time_us.saturating_add(1)));
+            packet.iter().for_each(|packet| self.batcher.push_parsed(packet, time_us));
+        }
+    }
+
+    /// A gap cannot begin before the last packet, which may have gone on while the gap was in doubt.
+    #[inline(always)]
+    fn add_gap(&mut self, gap_us: Option<Range<u64>>) {
+        if let Some(gap_us) = gap_us {
+            let start_us = gap_us.start.max(self.batcher.open_step().end_us().saturating_sub(1));
+            self.batcher.add_gap(start_us..gap_us.end.max(start_us.saturating_add(1)));
+        }
+    }
+
+    pub fn counters_mut(&mut self) -> &mut ParseCounters {
+        &mut self.counters
+    }
+
+    pub fn counters(&self) -> &ParseCounters {
+        &self.counters
+    }
+}

@@ -1,0 +1,136 @@
+//! Reads from ERSPAN III's timestamps how long each frame was held up between the switch and the tap.
+//!
+//! The switch's clock has its own origin and wraps, so it gives no times, only delays: by how much a frame took longer
+//! than the fastest recent one. The tap's clock, less that delay, is the frame's time.
+
+use crosstap_packet::Granularity;
+use crosstap_timing::{MILLISECOND, SECOND};
+
+/// The two clocks' rates are compared over at least this long, so that usual delays do not matter.
+const COMPARED_US: u64 = 50 * MILLISECOND;
+/// So many comparisons in a row overturn the verdict on a clock.
+const MAX_SCORE: i8 = 8;
+/// The clocks may drift apart by one part in so many. That is allowed for once the fastest frame is `FRESH_US` old.
+const DRIFT: i64 = 5000;
+const FRESH_US: i64 = SECOND as i64;
+/// The tap's clock is rounded to microseconds, at both ends of a span.
+const ROUNDING_NS: i64 = 2000;
+const SECOND_NS: i64 = 1_000_000_000;
+
+/// One frame by both clocks.
+#[derive(Clone, Copy)]
+pub(super) struct Reading {
+    pub arrival_us: u64,
+    pub ticks: u32,
+}
+
+pub(super) struct SwitchClock {
+    pub granularity: Granularity,
+    /// `None` while a configured unit has yet to show.
+    tick_ns: Option<i64>,
+    /// It wraps after so many ticks.
+    period: i64,
+    compared: Reading,
+    /// Switches that have no clock leave the field constant.
+    has_moved: bool,
+    /// Negative if it does not keep pace with the tap's.
+    score: i8,
+    fastest: Option<Reading>,
+    /// Until a frame is late by a whole tick, the tap's clock is as good, and may be finer.
+    has_shown_delay: bool,
+}
+
+impl SwitchClock {
+    pub fn new(granularity: Granularity, first: Reading) -> SwitchClock {
+        let (tick_ns, period) = match granularity {
+            Granularity::HundredMicroseconds => (Some(100_000), 1 << 32),
+            Granularity::HundredNanoseconds => (Some(100), 1 << 32),
+            Granularity::Ieee1588 => (Some(1), SECOND_NS),
+            Granularity::Configured => (None, 1 << 32),
+        };
+        SwitchClock {
+            granularity,
+            tick_ns,
+            period,
+            compared: first,
+            has_moved: false,
+            score: 1,
+            fastest: None,
+            has_shown_delay: false,
+        }
+    }
+
+    /// Takes every frame as it arrives.
+    pub fn compare(&mut self, reading: Reading) {
+        // Some switches count nanoseconds through the whole field.
+        if i64::from(reading.ticks) >= self.period {
+            self.period = 1 << 32;
+        }
+        self.has_moved |= reading.ticks != self.compared.ticks;
+        if reading.arrival_us.saturating_sub(self.compared.arrival_us) < COMPARED_US {
+            return;
+        }
+        let (span_ns, ticks) = self.between(self.compared, reading);
+        self.compared = reading;
+        let fits = |tick_ns: &i64| (ticks * tick_ns).abs_diff(span_ns) <= span_ns as u64 / 100;
+        self.tick_ns = self.tick_ns.or_else(|| (0..=6).map(|power| 10_i64.pow(power)).find(fits));
+        if let Some(tick_ns) = self.tick_ns.filter(|tick_ns| span_ns < self.period * tick_ns / 2) {
+            let keeps_pace = (span_ns / 4..=span_ns * 4).contains(&(ticks * tick_ns));
+            self.score = (self.score + if keeps_pace { 1 } else { -1 }).clamp(-MAX_SCORE, MAX_SCORE);
+        }
+    }
+
+    /// Looks among the frames that are waiting for the one that came fastest. Returns `None` if the clock is not
+    /// believed, or has shown no delay. If all seem delayed by over `most_us`, it has been set.
+    pub fn calibrate(
+        &mut self,
+        readings: impl Iterator<Item = Reading> + Clone,
+        most_us: u64,
+    ) -> Option<Delays<'_>> {
+        let tick_ns = self.tick_ns.filter(|_| self.has_moved && self.score >= 0)?;
+        let first = readings.clone().next()?;
+        let is_near = |fastest: &Reading| {
+            readings.clone().any(|reading| self.delay_ns(tick_ns, *fastest, reading) <= 1000 * most_us as i64)
+        };
+        let faster =
+            |fastest, reading| if self.delay_ns(tick_ns, fastest, reading) <= 0 { reading } else { fastest };
+        let fastest = readings.clone().fold(self.fastest.filter(is_near).unwrap_or(first), faster);
+        self.fastest = Some(fastest);
+        let is_late = |reading| self.delay_ns(tick_ns, fastest, reading) >= tick_ns.max(ROUNDING_NS);
+        self.has_shown_delay = self.has_shown_delay || readings.clone().any(is_late);
+        self.has_shown_delay.then_some(Delays { clock: self, tick_ns, fastest })
+    }
+
+    fn delay_ns(&self, tick_ns: i64, fastest: Reading, reading: Reading) -> i64 {
+        let (span_ns, ticks) = self.between(fastest, reading);
+        let period_ns = self.period * tick_ns;
+        let delay_ns = (span_ns - ticks * tick_ns + period_ns / 2).rem_euclid(period_ns) - period_ns / 2;
+        delay_ns - (span_ns - 1000 * FRESH_US).max(0) / DRIFT
+    }
+
+    /// The time from one frame to another by the tap's clock, and the ticks.
+    fn between(&self, from: Reading, to: Reading) -> (i64, i64) {
+        const LONGEST_US: i64 = i64::MAX / 8000;
+        let span_us = (to.arrival_us.wrapping_sub(from.arrival_us) as i64).clamp(-LONGEST_US, LONGEST_US);
+        let ticks = i64::from(to.ticks) - i64::from(from.ticks);
+        (1000 * span_us, if ticks < 0 { ticks + self.period } else { ticks })
+    }
+}
+
+/// A calibrated clock.
+pub(super) struct Delays<'a> {
+    clock: &'a SwitchClock,
+    tick_ns: i64,
+    fastest: Reading,
+}
+
+impl Delays<'_> {
+    /// A shorter delay may be rounding.
+    pub fn precision_us(&self) -> u64 {
+        self.tick_ns.max(ROUNDING_NS) as u64 / 1000
+    }
+
+    pub fn of(&self, reading: Reading) -> u64 {
+        (self.clock.delay_ns(self.tick_ns, self.fastest, reading).max(0) as u64 + 500) / 1000
+    }
+}

@@ -1,0 +1,74 @@
+//! Watches for darkness in the tunnels that a tap reads.
+//!
+//! They may bring the mirror to the tap's host, whose own traffic then shares the port and goes on when the mirror
+//! fails. So plain TCP never shows that they work. A busy tunnel that merely ends looks the same, and is dark too.
+
+use std::ops::Range;
+
+use crosstap_packet::{Frame, Parsed, Wrapping};
+
+use crate::darkness::{Activity, Darkness};
+
+pub(super) struct TunnelWatch {
+    darkness: Darkness,
+    activity: Activity,
+    /// The last packet came in a tunnel that is made for mirrors.
+    is_mirror: bool,
+    /// What [`Darkness::is_busy`] has said since the last frame. It is too slow to ask for every plain one.
+    was_busy: Option<bool>,
+}
+
+impl TunnelWatch {
+    pub fn new() -> TunnelWatch {
+        TunnelWatch {
+            darkness: Darkness::new(),
+            activity: Activity::default(),
+            is_mirror: false,
+            was_busy: None,
+        }
+    }
+
+    /// Takes a frame that came in a tunnel, and returns the darkness that it ends.
+    #[inline(always)]
+    pub fn handle_tunnelled(
+        &mut self,
+        time_us: u64,
+        wrapping: Wrapping,
+        packet: Option<&Parsed>,
+    ) -> Option<Range<u64>> {
+        self.was_busy = None;
+        let dark_us = self.darkness.handle_frame(time_us, packet.is_some(), &self.activity);
+        if let Some(packet) = packet {
+            self.activity.note(Activity::connection(&packet.flow), &packet.brief, time_us);
+            self.is_mirror = wrapping == Wrapping::Mirror;
+        }
+        dark_us
+    }
+
+    /// Takes a frame with neither TCP nor a tunnel. If the tunnels may be traffic on the mirrored link, it can show
+    /// that this is only drained.
+    #[inline(always)]
+    pub fn handle_other(&mut self, frame: &Frame, may_be_hosts: bool) -> Option<Range<u64>> {
+        if self.is_mirror || (may_be_hosts && frame.may_be_hosts_talk()) {
+            return None;
+        }
+        self.handle_tunnelled(frame.time_us, Wrapping::None, None)
+    }
+
+    /// See [`Darkness::at`].
+    #[inline]
+    pub fn at(&mut self, now_us: u64) -> (u64, Option<Range<u64>>) {
+        let TunnelWatch { darkness, activity, was_busy, .. } = self;
+        darkness.at(now_us, || *was_busy.get_or_insert_with(|| darkness.is_busy(activity)))
+    }
+
+    /// The darkness that goes on at this time.
+    #[inline(always)]
+    pub fn dark_us(&mut self, now_us: u64) -> Option<Range<u64>> {
+        self.darkness.may_be_dark(now_us).then(|| self.at(now_us).1).flatten()
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.darkness.is_busy(&self.activity)
+    }
+}
