@@ -109,7 +109,11 @@ pub(crate) mod tests {
             sites.chars().enumerate().map(spec).collect(),
             Vec::new(),
         );
-        cluster.members.iter_mut().for_each(|member| Arc::make_mut(member).up = true);
+        cluster
+            .members
+            .iter_mut()
+            .map(Arc::make_mut)
+            .for_each(|member| (member.up, member.admitted) = (true, true));
         cluster
     }
 

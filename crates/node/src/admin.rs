@@ -1,16 +1,13 @@
 //! The `Admin` service: status, and the operator's changes. Its client is [`crosstap_net::AdminClient`].
 
-mod holders;
-
-use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_cluster::node::Node;
-use crosstap_cluster::state::{ClusterState, Command, StoredCommand};
+use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Readiness};
-use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES, Tls};
-use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest, NodeSpec};
+use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -25,7 +22,6 @@ const RELEASE_WAIT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_U
 pub async fn serve(
     link: Link,
     config: &Config,
-    tls: &Tls,
     node: &Handle,
     consensus: &Consensus<Replica>,
 ) -> anyhow::Result<()> {
@@ -48,7 +44,7 @@ pub async fn serve(
             AdminRequest::NextSequence => {
                 AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
             }
-            AdminRequest::Change(change) => make_change(change, config, tls, node, consensus).await,
+            AdminRequest::Change(change) => make_change(change, config, node, consensus).await,
         };
         writer.send(&[messages::encode(&reply)]).await?;
     }
@@ -62,7 +58,6 @@ fn stopping() -> AdminReply {
 async fn make_change(
     command: AdminCommand,
     config: &Config,
-    tls: &Tls,
     node: &Handle,
     consensus: &Consensus<Replica>,
 ) -> AdminReply {
@@ -72,8 +67,7 @@ async fn make_change(
         return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
     }
     let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
-    let cluster = || consensus.state().borrow().0.current();
-    match refusal_of(&command, cluster, tls, node).await {
+    match risk_of(&command, node).await {
         Err(reply) => return reply,
         Ok(Some(reason)) => return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason))),
         Ok(None) => {}
@@ -99,7 +93,9 @@ async fn make_change(
             .await;
     }
     // The operator may switch the node off as soon as this is answered.
-    if let (Admin::RetireNode(name), Some(AdminOutcome::Done)) = (&command.change, outcome()) {
+    if let (Admin::RetireNode(name) | Admin::RetireLostNode(name), Some(AdminOutcome::Done)) =
+        (&command.change, outcome())
+    {
         let released = await_release(name, consensus.voters(), consensus.leader());
         if timeout(RELEASE_WAIT, released).await.is_err() {
             return AdminReply::Unavailable(format!(
@@ -111,29 +107,6 @@ async fn make_change(
 }
 
 /// Why the command must not be proposed, or else the reply if this node cannot tell.
-async fn refusal_of(
-    command: &AdminCommand,
-    cluster: impl Fn() -> Arc<ClusterState>,
-    tls: &Tls,
-    node: &Handle,
-) -> Result<Option<String>, AdminReply> {
-    let risk = risk_of(command, node).await?;
-    if risk.is_some() || !matches!(command.change, Admin::Abandon { .. }) {
-        return Ok(risk);
-    }
-    let cluster = cluster();
-    let running = holders::first_running(holders::down(&cluster, &command.change), tls).await;
-    let reason = running.map(|NodeSpec { name, address, .. }| {
-        format!(
-            "node {name} runs at {address} and may have that data, so nothing was abandoned; see its log for why \
-             it has not joined, or stop it"
-        )
-    });
-    // The calls can take seconds.
-    Ok(risk_of(command, node).await?.or(reason))
-}
-
-/// The same, by what the node's logic knows.
 async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>, AdminReply> {
     // The command applies only right after the change before it, so it must be judged with that one.
     let known = node.ask(|node| node.cluster().admin_log.next_sequence()).await.ok_or_else(stopping)?;
@@ -141,9 +114,10 @@ async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>
         return Err(AdminReply::Unavailable("it has yet to apply the change before".into()));
     }
     let risk = match command.change.clone() {
-        change @ (Admin::AddNode(_) | Admin::RetireNode(_) | Admin::Abandon { .. }) => {
-            node.ask_afresh(move |node, since| node.risk_of(&change, since)).await
-        }
+        change @ (Admin::AddNode(_)
+        | Admin::RetireNode(_)
+        | Admin::RetireLostNode(_)
+        | Admin::Abandon { .. }) => node.ask_afresh(move |node, since| node.risk_of(&change, since)).await,
         change @ (Admin::RetireTap(_) | Admin::DrainNode(_)) => {
             node.ask(move |node| node.risk_of(&change, node.now())).await
         }
@@ -164,7 +138,10 @@ async fn await_release(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use crosstap_cluster::settings::Tuning;
+    use crosstap_cluster::state::ClusterState;
     use crosstap_config::NodeEntry;
     use crosstap_protocol::ids::NodeId;
     use crosstap_timing::SteadyTime;

@@ -50,12 +50,17 @@ pub async fn serve(
     disk: Disk,
     sink: NodeSink,
     joiner: &Mutex<Joiner>,
+    is_member: impl Fn() -> bool,
 ) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let (started, mut replies) = mpsc::channel(SERVED_AT_ONCE);
     let stores = Arc::new(Semaphore::new(STORED_AT_ONCE));
     let read = async move {
         while let Some(frame) = reader.recv(MAX_REQUEST_BYTES).await? {
+            // A key outlasts its node's retirement, and so can a link.
+            if !is_member() {
+                return Err(io::Error::new(io::ErrorKind::PermissionDenied, "it is no member").into());
+            }
             let (disk, sink, peer) = (disk.clone(), sink.clone(), peer.to_owned());
             let reply = match messages::decode(&frame)? {
                 Request::Store(stripe) => {

@@ -182,7 +182,7 @@ async fn join_and_serve(
     let foreign = tokio::spawn(sink.clone().watch(current, Peers::new(tls.clone()), sink::RENEWAL_INTERVAL));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
     let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone());
-    let driver = Driver {
+    let mut driver = Driver {
         me,
         workers: workers.collect::<Result<_, _>>()?,
         node: Node::new(
@@ -202,6 +202,9 @@ async fn join_and_serve(
         reporter: Reporter::new(tls),
         taps: Default::default(),
     };
+    if let Some(entry) = options.config.node(name) {
+        driver.node.set_own_address(&entry.address);
+    }
     tokio::select! {
         () = driver.run(held, events) => consensus.released().await,
         () = consensus.removed() => {}

@@ -71,8 +71,12 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
             Ok(())
         }
         (Identity::Node(name), Service::Control) => reports::serve(name, link, &node).await,
-        (Identity::Node(name), Service::Copies) => copies::serve(name, link, disk, sink, &joiner).await,
-        (Identity::Admin, Service::Admin) => admin::serve(link, &config, &tls, &node, &consensus).await,
+        (Identity::Node(name), Service::Copies) => {
+            let state = consensus.state();
+            let is_member = || state.borrow().0.current().node_named(name).is_some();
+            copies::serve(name, link, disk, sink, &joiner, is_member).await
+        }
+        (Identity::Admin, Service::Admin) => admin::serve(link, &config, &node, &consensus).await,
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
     match served {

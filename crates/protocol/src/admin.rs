@@ -62,6 +62,10 @@ pub enum Admin {
         name: String,
         at_us: u64,
     },
+    /// As `RetireNode`, although a node that is down may hold last copies. They can then be abandoned.
+    RetireLostNode(String),
+    /// Lets a node have shards, although some live tap has not reached it.
+    AdmitNode(String),
 }
 
 /// New values for some of the settings that can change on a running cluster.

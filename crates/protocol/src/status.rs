@@ -174,6 +174,10 @@ pub struct NodeStatus {
     pub clock_error_us: Option<i64>,
     /// Known like `load`.
     pub long_step: Option<LongStep>,
+    /// Whether it may be given shards. It is admitted once every live tap has reached it.
+    pub admitted: bool,
+    /// Until then, those that it does not hear. Known like `load`.
+    pub awaited_taps: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

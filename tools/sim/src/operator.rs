@@ -2,7 +2,8 @@
 
 use crosstap_cluster::state::Command;
 use crosstap_protocol::admin::{Admin, AdminCommand, TapSpec};
-use crosstap_timing::SECOND;
+use crosstap_protocol::status::Status;
+use crosstap_timing::{SECOND, SteadyTime};
 
 use crate::scenario::Kind;
 use crate::world::{Event, World};
@@ -21,6 +22,7 @@ impl World<'_> {
         };
         if self.now_us.is_multiple_of(LOOK_FOR_LOSSES_US) {
             self.abandon_losses(leader);
+            self.admit_beside_the_dead(leader);
             self.retire_the_dead();
         }
         let dated = |order: &Admin| match &self.hosts[leader].process {
@@ -67,14 +69,32 @@ impl World<'_> {
         if !self.scenario.faults.iter().any(|fault| is_loss(fault.kind, fault.at_us)) {
             return;
         }
-        let Some(status) = self.hosts[leader].process.as_ref().map(|process| process.node.status()) else {
-            return;
-        };
-        let (shards, files) = (status.unreadable_shards, status.unreadable_files);
-        if !(shards.is_empty() && files.is_empty()) {
+        let Some(process) = &self.hosts[leader].process else { return };
+        let Status { unreadable_shards: shards, unreadable_files: files, .. } = process.node.status();
+        let is_needed = !(shards.is_empty() && files.is_empty());
+        let order = Admin::Abandon { shards, files };
+        // It is refused until the holders are back, and have said that they lack the data.
+        if is_needed && process.node.risk_of(&order, SteadyTime::ZERO).is_none() {
             self.abandoned_before_us = self.raft.cluster.highest_position_us();
-            self.give(Admin::Abandon { shards, files });
+            self.give(order);
         }
+    }
+
+    /// Admits the nodes that wait only for taps whose agents do not run.
+    fn admit_beside_the_dead(&mut self, leader: usize) {
+        let Some(process) = &self.hosts[leader].process else { return };
+        for node in process.node.status().nodes {
+            let is_dead = |name: &String| {
+                self.raft.cluster.tap_named(name).is_some_and(|tap| !self.has_agent(tap.into()))
+            };
+            if !node.awaited_taps.is_empty() && node.awaited_taps.iter().all(is_dead) {
+                self.give(Admin::AdmitNode(node.name));
+            }
+        }
+    }
+
+    fn has_agent(&self, tap: usize) -> bool {
+        self.agents.iter().any(|agent| agent.tap == tap && agent.buffer.is_some())
     }
 
     fn retire_the_dead(&mut self) {
@@ -82,9 +102,8 @@ impl World<'_> {
             return;
         }
         for (id, tap) in self.raft.cluster.clone().taps.iter().enumerate() {
-            let is_running = self.agents.iter().any(|agent| agent.tap == id && agent.buffer.is_some());
             if self.scenario.kills_for_good(id)
-                && !is_running
+                && !self.has_agent(id)
                 && !tap.is_over(self.raft.cluster.lowest_position_us())
             {
                 self.orders.push(Admin::RetireTap(tap.spec.name.clone()));

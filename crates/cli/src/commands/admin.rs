@@ -34,7 +34,16 @@ enum Action {
         no_wait: bool,
     },
     /// Remove a node that is drained or gone, for good
-    RetireNode { name: String },
+    RetireNode {
+        name: String,
+        // Lets `abandon` give up what only this node had. Off, since a node that is down may only be paused or cut
+        // off. Turn it on only when its disk will not return. See journal/abandon-needs-retirement.md.
+        /// Retire a node that is down although it may hold the last copy of some data
+        #[arg(long)]
+        lose_data: bool,
+    },
+    /// Let a node have shards although some live tap has not reached it, as when that tap is dead
+    AdmitNode { name: String },
     /// Declare taps. From now on, records are partial while one of them is missing
     AddTap {
         #[arg(required = true)]
@@ -67,7 +76,7 @@ enum Action {
         // Lets shards go on whose copies are all gone. Off, since it throws acknowledged packets away for
         // good: 22,601 in the run that showed L3. Turn it on only when the disks will not return. The gain
         // was not measured. See journal/bugs/l3-false-stopped.md.
-        /// Confirm that the nodes that held them will not come back with their disks
+        /// Confirm the loss. Each node that held the data must be retired, or run and lack it
         #[arg(long)]
         lose_data: bool,
     },
@@ -98,9 +107,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 }
             }
         }
-        Action::RetireNode { name } => {
-            client.change(Admin::RetireNode(name.clone())).await?;
+        Action::RetireNode { name, lose_data } => {
+            let retire = if lose_data { Admin::RetireLostNode } else { Admin::RetireNode };
+            client.change(retire(name.clone())).await?;
             println!("Node {name} is retired. Remove it from the configuration.");
+        }
+        Action::AdmitNode { name } => {
+            client.change(Admin::AdmitNode(name.clone())).await?;
+            println!("Node {name} may have shards. Make sure that every tap can reach it.");
         }
         Action::AddTap { names, site } => {
             let taps = names.iter().map(|name| tap_spec(&config, name, site.as_deref()));

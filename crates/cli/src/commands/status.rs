@@ -80,6 +80,16 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     if !down.is_empty() {
         writeln!(out, "down       {}", crosstap_config::some_of(&down))?;
     }
+    for NodeStatus { name, awaited_taps, .. } in status.nodes.iter().filter(|node| node.up && !node.admitted)
+    {
+        let taps: Vec<_> = awaited_taps.iter().map(String::as_str).collect();
+        let taps = if taps.is_empty() { "every live tap".into() } else { crosstap_config::some_of(&taps) };
+        writeln!(
+            out,
+            "idle       {name} gets no shards until it hears {taps}.\n           \
+             If a tap is dead, and could reach it, run `crosstap admin admit-node {name}`."
+        )?;
+    }
     for (state, effect) in [
         (TapState::Awaited, "no agent has connected yet"),
         (TapState::Silent, "records are held back"),

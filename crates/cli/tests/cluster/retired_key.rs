@@ -1,4 +1,4 @@
-//! What the key of a retired tap can still do to a node.
+//! What the key of a retired tap or node can still do to a node.
 
 use std::time::Duration;
 
@@ -6,7 +6,7 @@ use crosstap_agent::wall_us;
 use crosstap_config::Identity;
 use crosstap_net::{Client, Reader, Service, Target, Tls, Writer};
 use crosstap_protocol::clock::{ClockId, ClockSample};
-use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, ShardId};
 use crosstap_protocol::messages::{self, Data, Heartbeat, Hello, Part, ToNode, ToTap};
 use tokio::time::timeout;
 
@@ -97,4 +97,28 @@ fn it_gets_a_small_frame_and_a_deadline() {
         assert!(began.elapsed() < LIMIT, "the large frame was read");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+#[test]
+fn a_nodes_key_fetches_nothing_once_it_is_retired_even_on_an_open_link() {
+    let mut rig = Rig::start(2, &[""; 0], Duration::from_secs(1));
+    succeed(&mut rig.command("admin drain-node n2"));
+    rig.cluster.nodes[1].kill().unwrap();
+    let config = &rig.cluster.config;
+    let tls = Tls::new(&config.credentials(&Identity::Node("n2".into())).unwrap()).unwrap();
+    let (client, target) = (Client::new(tls, Service::Copies), Target::new("n1", &config.nodes[0].address));
+    let is_answered = async |(reader, writer): &mut (Reader, Writer)| {
+        let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
+        let key = ObjectKey { id: ObjectId { commit, content: Content::File(0) }, checksum: 0 };
+        // A fetch is the second kind of request.
+        _ = writer.send(&[messages::encode(&(1u8, key))]).await;
+        matches!(timeout(LIMIT, reader.recv(1 << 20)).await.unwrap(), Ok(Some(_)))
+    };
+    rig.cluster.block_on(async {
+        let mut open = client.connect(&target).await.unwrap().split();
+        assert!(is_answered(&mut open).await);
+        succeed(&mut rig.command("admin retire-node n2"));
+        assert!(!is_answered(&mut open).await);
+        assert!(!is_answered(&mut client.connect(&target).await.unwrap().split()).await);
+    });
 }

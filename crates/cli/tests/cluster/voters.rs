@@ -1,7 +1,6 @@
 //! Changes of the voters as the manual describes them, down to a single one.
 
 use std::io::Write;
-use std::net::TcpListener;
 use std::time::{Duration, Instant};
 
 use crosstap_config::{Config, NodeEntry};
@@ -219,17 +218,6 @@ fn misses_both_learners(status: &Status) -> bool {
 }
 
 #[test]
-fn nothing_is_abandoned_that_a_paused_node_holds() {
-    let mut rig = with_files_on_two_learners();
-    rig.cluster.nodes[1].signal(Signal::STOP).unwrap();
-    rig.cluster.nodes[2].kill().unwrap();
-    wait(&mut rig, "miss its files", misses_both_learners);
-    fail_with(&mut rig.command("admin abandon --lose-data"), "node n2 runs");
-}
-
-/// An open bug: see journal/bugs/abandon-before-a-holder-joins.md.
-#[test]
-#[should_panic(expected = "a paused holder's files were abandoned")]
 fn a_holder_that_has_been_paused_for_long_keeps_its_files() {
     let mut rig = with_files_on_two_learners();
     rig.cluster.nodes[1].signal(Signal::STOP).unwrap();
@@ -238,8 +226,10 @@ fn a_holder_that_has_been_paused_for_long_keeps_its_files() {
     // The others' calls fill its port's queue in time.
     let address = rig.cluster.config.nodes[1].address.parse().unwrap();
     while std::net::TcpStream::connect_timeout(&address, Duration::from_secs(2)).is_ok() {}
-    let outcome = rig.command("admin abandon --lose-data").output().unwrap();
-    assert!(!outcome.status.success(), "a paused holder's files were abandoned");
+    fail_with(&mut rig.command("admin abandon --lose-data"), "may still be on n2, n3");
+    fail_with(&mut rig.command("admin retire-node n2"), "--lose-data");
+    rig.cluster.nodes[1].signal(Signal::CONT).unwrap();
+    wait(&mut rig, "find its files", |status| status.outbox_files > 0 && status.unreadable_files.is_empty());
 }
 
 #[test]
@@ -250,39 +240,15 @@ fn a_new_cluster_cannot_have_more_shards_than_a_failover_can_move() {
 }
 
 #[test]
-fn nothing_is_abandoned_that_returns_while_another_holder_is_called() {
-    let mut rig = with_files_on_two_learners();
-    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
-    let files = wait(&mut rig, "miss its files", misses_both_learners).unreadable_files;
-    let slow_n3 = TcpListener::bind(&rig.cluster.config.nodes[2].address).unwrap();
-    let client = crosstap_net::AdminClient::new(&rig.cluster.config).unwrap();
-    let abandon =
-        std::thread::spawn(move || block_on(client.change(Admin::Abandon { shards: Vec::new(), files })));
-    // The order must be refused also if it takes longer than this to arrive.
-    std::thread::sleep(Duration::from_millis(1500));
-    rig.cluster.nodes[1].start().unwrap();
-    wait(&mut rig, "have n2 back", |status| status.nodes[1].up);
-    drop(slow_n3);
-    assert!(abandon.join().unwrap().is_err(), "readable files were abandoned");
-}
-
-#[test]
-fn nothing_is_abandoned_that_a_node_holds_which_runs_but_has_not_joined() {
+fn files_are_abandoned_once_both_their_holders_are_retired() {
     let mut rig = with_files_on_two_learners();
     rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
     wait(&mut rig, "miss its files", misses_both_learners);
-
-    // A node reads this file just before it joins, and opening a pipe hangs.
-    let pipe = rig.cluster.config.dir.join("data/n2/dark-taps");
-    _ = std::fs::remove_file(&pipe);
-    succeed(std::process::Command::new("mkfifo").arg(pipe));
-    let mut n2 = Job::start(&mut rig.command("node --name n2 --workers 1 --memory 512MiB"));
-    while !n2.has_printed("is listening") {
-        assert!(n2.is_running(), "{}", n2.process.output());
-        std::thread::sleep(Duration::from_millis(20));
+    succeed(&mut rig.command("admin add-node n1"));
+    for (holder, left) in [("n2", "n2, n3,"), ("n3", "n3,")] {
+        fail_with(&mut rig.command("admin abandon --lose-data"), &format!("may still be on {left}"));
+        succeed(&mut rig.command(&format!("admin retire-node {holder} --lose-data")));
     }
-    fail_with(&mut rig.command("admin abandon --lose-data"), "node n2 runs");
-    drop(n2);
-    let status = wait(&mut rig, "answer", Status::is_leaders_view);
-    rig.cluster.change(Admin::Abandon { shards: Vec::new(), files: status.unreadable_files }).unwrap();
+    succeed(&mut rig.command("admin abandon --lose-data"));
+    wait(&mut rig, "drop its files", |status| status.unreadable_files.is_empty());
 }

@@ -309,13 +309,9 @@ impl Controller {
                 crashing.extend(diagnosis.crashing.then_some(index));
             }
         }
-        // Just after a start, no silence shows which nodes the taps cannot reach. As owners, those could outvote the rest.
-        if (0..health.len()).any(|index| counts[index] > 0 && health[index] > Health::Gone) {
-            for (node, _) in cluster.nodes().filter(|(node, _)| counts[node.index()] == 0) {
-                if self.fresh_report(node, now).is_some_and(|report| report.awaits_taps) {
-                    health[node.index()] = health[node.index()].min(Health::Suspect);
-                }
-            }
+        // While a tap is away, no silence shows which nodes it cannot reach. As owners, those could outvote the rest.
+        for (node, _) in cluster.nodes().filter(|(_, member)| !member.admitted) {
+            health[node.index()] = health[node.index()].min(Health::Suspect);
         }
         let well = placement::heirs(cluster, &health).len();
         if self.cool_down.contains(&now) {

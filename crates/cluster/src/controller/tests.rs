@@ -370,8 +370,9 @@ fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
 }
 
 /// Nodes 3 and 4 own the six shards. Whether the voters, which have none, get any if the first nodes report this.
-fn voters_get_shards(report: &Report, running: usize) -> bool {
+fn voters_get_shards(report: &Report, running: usize, are_admitted: bool) -> bool {
     let mut cluster = cluster("abcde");
+    cluster.members[..3].iter_mut().for_each(|member| Arc::make_mut(member).admitted = are_admitted);
     cluster.taps = ClusterState::sample(&[0]).taps;
     let shard =
         |at: u16| crate::state::Shard { owner: Some(NodeId(3 + at % 2)), ..Default::default() }.into();
@@ -392,19 +393,18 @@ fn voters_get_shards(report: &Report, running: usize) -> bool {
 }
 
 #[test]
-fn a_node_that_has_yet_to_hear_the_taps_gets_no_shards_unless_no_owner_is_left() {
-    // No node can tell yet that a tap is silent.
-    let gets_shards =
-        |awaits_taps, running| voters_get_shards(&Report { awaits_taps, ..Report::default() }, running);
-    assert_eq!([5, 4, 3].map(|running| gets_shards(false, running)), [true; 3]);
-    assert_eq!([5, 4, 3].map(|running| gets_shards(true, running)), [false, false, true]);
+fn only_nodes_that_are_admitted_get_shards_however_few_owners_are_left() {
+    for are_admitted in [true, false] {
+        let get_shards =
+            [5, 4, 3].map(|running| voters_get_shards(&Report::default(), running, are_admitted));
+        assert_eq!(get_shards, [are_admitted; 3]);
+    }
 }
 
-/// An open bug: see journal/bugs/new-nodes-that-hear-no-tap.md.
 #[test]
-#[should_panic(expected = "nodes that have never heard the tap get shards")]
 fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
     let lag = LagReport { tap: 0, silent_us: 60 * SECOND, hung_up: false, give_up_us: 60 * SECOND };
     let report = Report { lags: vec![lag], ..Report::default() };
-    assert!(!voters_get_shards(&report, 5), "nodes that have never heard the tap get shards");
+    assert!(!voters_get_shards(&report, 5, false), "nodes that have never heard the tap get shards");
+    assert!(voters_get_shards(&report, 5, true), "one dead tap keeps a restarted node idle");
 }

@@ -2,7 +2,7 @@
 //!
 //! `status`, draining, retiring and abandoning all go by this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
@@ -28,6 +28,8 @@ enum Holding {
     Unknown,
     /// Its holder says so.
     Missing,
+    Retired,
+    /// Its holder may be dead, paused or cut off. No other node can tell which.
     Down,
 }
 
@@ -57,9 +59,11 @@ impl<'a> Census<'a> {
         self.cluster.objects().filter(|object| !rule.is_met(&self.confirmed(object))).count()
     }
 
-    /// Whether each of its holders is down, or says that it lacks it.
+    /// Whether each of its holders is down or retired, or says that it lacks it.
     pub fn is_lost(&self, object: &ObjectRef) -> bool {
-        object.holders.iter().all(|&node| matches!(self.copy(object, node), Holding::Missing | Holding::Down))
+        object.holders.iter().all(|&node| {
+            matches!(self.copy(object, node), Holding::Missing | Holding::Retired | Holding::Down)
+        })
     }
 
     /// Whether no node could load it, and its owner either has to or has no traffic that would replace the lost deltas.
@@ -79,7 +83,7 @@ impl<'a> Census<'a> {
     /// Why the cluster could not do without the vote that `admin` takes away, in words for the operator.
     pub fn quorum_at_risk(&self, admin: &Admin) -> Option<String> {
         let name = match admin {
-            Admin::RetireNode(name) => name,
+            Admin::RetireNode(name) | Admin::RetireLostNode(name) => name,
             Admin::AddNode(spec) if !spec.voter => &spec.name,
             _ => return None,
         };
@@ -138,8 +142,12 @@ impl<'a> Census<'a> {
                      first, or bring it back with `admin add-node`"
                 ))
             }
-            Admin::RetireNode(name) => {
+            Admin::RetireNode(name) | Admin::RetireLostNode(name) => {
                 let node = cluster.node_named(name)?;
+                let is_down = !cluster.member(node).up && !self.reports.contains_key(&node);
+                if is_down && matches!(admin, Admin::RetireLostNode(_)) {
+                    return None;
+                }
                 let is_last = |object: &&ObjectRef| {
                     object.holders.contains(&node)
                         && self.copy(object, node) != Holding::Missing
@@ -150,20 +158,51 @@ impl<'a> Census<'a> {
                         format!("other nodes have yet to confirm the copies of node {name}; drain it first")
                     }),
                     last => Some(format!(
-                        "node {name} may hold the last copy of {last} pieces; start it and drain it, or see \
-                         `crosstap admin abandon` if its disk is gone"
+                        "node {name} may hold the last copy of {last} pieces; let it run and drain it, or if it \
+                         is down and its disk is gone for good, add --lose-data"
                     )),
                 }
             }
             Admin::Abandon { shards, files } => {
                 let may_go = |id: ShardId| cluster.mode(id) == ShardMode::Frozen || self.is_shard_lost(id);
-                let mut files = files.iter().filter_map(|&file| cluster.object(file));
-                let are_gone = shards.iter().all(|&(id, _)| id.index() < cluster.shards.len() && may_go(id))
-                    && files.all(|file| self.is_lost(file));
-                (!are_gone)
-                    .then(|| "a running node may still have that data, so nothing was abandoned".into())
+                let files = files.iter().filter_map(|&file| cluster.object(file));
+                let are_lost = shards.iter().all(|&(id, _)| id.index() < cluster.shards.len() && may_go(id))
+                    && files.clone().all(|file| self.is_lost(file));
+                if !are_lost {
+                    return Some("a running node may still have that data, so nothing was abandoned".into());
+                }
+                let of_shards = shards.iter().flat_map(|&(id, _)| self.down_holders_of_shard(id));
+                let holders: BTreeSet<_> =
+                    of_shards.chain(files.flat_map(|file| self.down_holders(file))).collect();
+                let names: Vec<_> = holders.iter().map(|&node| &*cluster.member(node).spec.name).collect();
+                (!names.is_empty()).then(|| {
+                    format!(
+                        "that data may still be on {}, so nothing was abandoned; start each, on an empty disk if \
+                         need be, or give it up for good with `crosstap admin retire-node NAME --lose-data`",
+                        names.join(", ")
+                    )
+                })
             }
             _ => None,
+        }
+    }
+
+    fn down_holders(&self, object: &ObjectRef) -> SmallVec<[NodeId; 2]> {
+        holders_where(object, |node| self.copy(object, node) == Holding::Down)
+    }
+
+    /// The nodes whose return could let a lost shard be loaded. There are none if one of its deltas is gone for good.
+    fn down_holders_of_shard(&self, id: ShardId) -> Vec<NodeId> {
+        let shard = self.cluster.shard(id);
+        let report = shard.owner.and_then(|owner| self.reports.get(&owner));
+        let is_broken = self.cluster.mode(id) == ShardMode::Frozen
+            || report.is_some_and(|report| report.undecodable_shards.contains(&id));
+        let lost = shard.chain.iter().map(|delta| &delta.object).filter(|object| self.is_lost(object));
+        let holders: Vec<_> = lost.map(|object| self.down_holders(object)).collect();
+        if is_broken || holders.iter().any(SmallVec::is_empty) {
+            Vec::new()
+        } else {
+            holders.into_iter().flatten().collect()
         }
     }
 
@@ -174,6 +213,7 @@ impl<'a> Census<'a> {
     fn copy(&self, object: &ObjectRef, holder: NodeId) -> Holding {
         match self.inventory(holder) {
             None if self.cluster.member(holder).up || self.reports.contains_key(&holder) => Holding::Unknown,
+            None if self.cluster.member(holder).membership == Membership::Retired => Holding::Retired,
             None => Holding::Down,
             Some(inventory) if inventory.lacking.binary_search(&object.id).is_ok() => Holding::Missing,
             Some(inventory) if inventory.is_checked && !inventory.doubtful.contains(&object.id.commit) => {
@@ -288,7 +328,7 @@ mod tests {
     }
 
     #[test]
-    fn a_shard_that_its_owner_cannot_fetch_is_abandoned_only_once_no_running_node_may_have_it() {
+    fn a_shard_that_its_owner_cannot_fetch_is_abandoned_only_once_each_holder_lacks_it_or_is_retired() {
         let abandon = Admin::Abandon { shards: vec![(ShardId(0), 0)], files: Vec::new() };
         let mut case = Case::new("abc");
         case.report(2).unreadable_shards.push(ShardId(0));
@@ -297,11 +337,18 @@ mod tests {
         case.inventory(1).is_checked = false;
         assert!(case.census().refusal_reason(&abandon).is_some());
         case.inventory(1).lacking.push(DELTA);
-        assert_eq!(case.census().refusal_reason(&abandon), None);
+        assert!(case.census().refusal_reason(&abandon).unwrap().contains("may still be on n0,"));
 
         // It is fenced, but running.
+        let retire = Admin::RetireLostNode("n0".into());
         case.reports[0] = Some(Report::default());
         assert!(case.census().refusal_reason(&abandon).is_some());
+        assert!(case.census().refusal_reason(&retire).is_some());
+
+        case.reports[0] = None;
+        assert_eq!(case.census().refusal_reason(&retire), None);
+        case.cluster.administer_now(retire);
+        assert_eq!(case.census().refusal_reason(&abandon), None);
     }
 
     #[test]
@@ -309,8 +356,8 @@ mod tests {
         let abandon = Admin::Abandon { shards: vec![(ShardId(0), 0)], files: Vec::new() };
         let mut case = Case::new("abc");
         case.cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "t".into(), site: "a".into() }]));
-        case.stop(0);
-        case.stop(1);
+        case.inventory(0).lacking.push(DELTA);
+        case.inventory(1).lacking.push(DELTA);
         assert!(case.census().refusal_reason(&abandon).is_some());
         Arc::make_mut(&mut case.cluster.taps)[0].until_us = Some(0);
         assert_eq!(case.census().refusal_reason(&abandon), None);

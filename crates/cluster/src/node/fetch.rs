@@ -14,7 +14,7 @@ const READ_BYTES_PER_US: u64 = 20;
 pub(super) struct Fetcher {
     wanted: BTreeMap<ObjectId, Want>,
     /// To other nodes. Their links have time limits.
-    requests: BTreeMap<RequestId, ObjectId>,
+    requests: BTreeMap<RequestId, (ObjectId, NodeId)>,
     own: OwnReads,
 }
 
@@ -71,6 +71,11 @@ impl Fetcher {
         }
     }
 
+    /// The other node that a pending request went to.
+    pub fn source_of(&self, request: RequestId) -> Option<NodeId> {
+        self.requests.get(&request).map(|&(_, node)| node)
+    }
+
     /// Returns the object if its length and checksum match those in the cluster state.
     pub fn handle_fetched(
         &mut self,
@@ -78,7 +83,7 @@ impl Fetcher {
         request: RequestId,
         object: Option<Object>,
     ) -> Option<Object> {
-        let remote = self.requests.remove(&request).map(|id| (id, true));
+        let remote = self.requests.remove(&request).map(|(id, _)| (id, true));
         let (id, is_awaited) = remote.or_else(|| self.own.remove(request, cx.now))?;
         let object =
             object.filter(|object| cx.cluster.object(id).is_some_and(|expected| object.matches(expected)));
@@ -127,7 +132,7 @@ impl Fetcher {
                 if node == cx.me {
                     self.own.add(request, id, len, cx.now);
                 } else {
-                    self.requests.insert(request, id);
+                    self.requests.insert(request, (id, node));
                 }
             }
             None => {

@@ -67,6 +67,8 @@ impl Node {
                 .controller
                 .fresh_report(node, now)
                 .and_then(|report| report.long_step.as_deref().cloned()),
+            admitted: member.admitted,
+            awaited_taps: self.taps_awaited_by(node),
         });
         let (front_us, highest_us) =
             (self.lags.front_us(cluster, self.clocks.latest_us(cluster, now)), cluster.highest_position_us());

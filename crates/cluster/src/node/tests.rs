@@ -1,6 +1,7 @@
 //! What a whole node makes of its parts' findings.
 
 use crosstap_conntrack::Due;
+use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Heartbeat, Hello, Report, ToNode};
@@ -227,4 +228,28 @@ fn shards_get_no_less_room_when_their_node_takes_over_those_of_the_small_one() {
     assert_eq!(shard_bytes(&mut node), None, "it is drained or down");
     Arc::make_mut(&mut Arc::make_mut(&mut node.cx.cluster).members[1]).membership = Membership::Retired;
     assert_eq!(shard_bytes(&mut node), None, "it is retired");
+}
+
+#[test]
+fn a_node_asks_for_admission_once_it_has_heard_every_live_tap_and_only_for_its_own_address() {
+    let mut node = start(ClusterState::sample(&[START_US]));
+    let is_admitted = |node: &mut Node| {
+        node.cx.now += 10 * SECOND;
+        node.ask_for_admission();
+        for output in Vec::from_iter(outputs(node)) {
+            if let Output::Propose(command) = output {
+                Arc::make_mut(&mut node.cx.cluster).apply(&command);
+            }
+        }
+        node.cluster().member(NodeId(0)).admitted
+    };
+    assert!(!is_admitted(&mut node));
+    hear(&mut node, START_US, 0);
+    assert!(is_admitted(&mut node));
+
+    let spec = NodeSpec { address: "elsewhere".into(), ..node.cluster().member(NodeId(0)).spec.clone() };
+    Arc::make_mut(&mut node.cx.cluster).administer_now(Admin::AddNode(spec));
+    assert!(!is_admitted(&mut node), "the taps have reached only the old address");
+    node.set_own_address("elsewhere");
+    assert!(is_admitted(&mut node));
 }

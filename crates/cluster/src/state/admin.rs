@@ -34,7 +34,10 @@ impl ClusterState {
                 }
                 (self.members.len() >= usize::from(u16::MAX)).then(|| "the list of nodes is full".into())
             }
-            Admin::DrainNode(name) | Admin::RetireNode(name) => {
+            Admin::AdmitNode(name) => {
+                self.node_named(name).is_none().then(|| format!("there is no node {name}"))
+            }
+            Admin::DrainNode(name) | Admin::RetireNode(name) | Admin::RetireLostNode(name) => {
                 let Some(node) = self.node_named(name) else {
                     return Some(format!("there is no node {name}"));
                 };
@@ -106,7 +109,14 @@ impl ClusterState {
         match admin {
             Admin::AddNode(spec) => self.add_node(spec.clone()),
             Admin::DrainNode(name) => self.set_membership(name, Membership::Draining),
-            Admin::RetireNode(name) => self.set_membership(name, Membership::Retired),
+            Admin::RetireNode(name) | Admin::RetireLostNode(name) => {
+                self.set_membership(name, Membership::Retired)
+            }
+            Admin::AdmitNode(name) => {
+                if let Some(node) = self.node_named(name) {
+                    self.member_mut(node).admitted = true;
+                }
+            }
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
             Admin::RetireTapAt { name, at_us } => self.retire_tap_at(name, *at_us),
@@ -151,6 +161,7 @@ impl ClusterState {
         self.placed_version = self.version;
         if let Some(node) = self.node_named(&spec.name) {
             let member = self.member_mut(node);
+            member.admitted &= member.spec.address == spec.address;
             (member.spec, member.membership) = (spec, Membership::Active);
         } else {
             self.members.push(Arc::new(Member {
@@ -161,6 +172,7 @@ impl ClusterState {
                 boot_nonce: 0,
                 last_commit: 0,
                 outbox: BTreeMap::new(),
+                admitted: false,
             }));
         }
     }

@@ -41,6 +41,10 @@ impl ClusterState {
                 changes.iter().for_each(|&(tap, change)| self.change_tap(tap, *seen_version, change))
             }
             Command::Marked { minutes } => self.abandoned_minutes.retain(|minute| !minutes.contains(minute)),
+            Command::Admit { node, address } => {
+                let member = self.member_mut(*node);
+                member.admitted |= member.spec.address == *address;
+            }
             Command::Admin(command) => self.administer(command),
             Command::Stop(failures) => failures.iter().for_each(|failure| self.stop_shard(failure)),
         }
@@ -72,8 +76,10 @@ impl ClusterState {
             return;
         }
         self.fence(node);
+        let has_live_tap = self.has_live_tap();
         let member = self.member_mut(node);
         (member.up, member.boot_nonce) = (true, nonce);
+        member.admitted |= !has_live_tap;
         for shard in (0..self.layout.shards).map(ShardId) {
             if self.shard(shard).owner == Some(node) {
                 self.hand_over(shard, Some(node));

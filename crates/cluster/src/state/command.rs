@@ -56,6 +56,11 @@ pub enum Command {
     Marked {
         minutes: BTreeSet<u64>,
     },
+    /// Every live tap has reached a node, unless `address` is no longer its own.
+    Admit {
+        node: NodeId,
+        address: String,
+    },
 }
 
 impl Command {

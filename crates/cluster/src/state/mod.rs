@@ -74,6 +74,8 @@ pub struct Member {
     pub last_commit: u64,
     /// Files of this node's commits that the sink does not have yet.
     pub outbox: BTreeMap<ObjectId, Arc<OutboxFile>>,
+    /// Whether it may be given shards: every live tap has reached it at its address, or the operator has said so.
+    pub admitted: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -148,11 +148,17 @@ fn rely_on(rig: &mut Rig, node: &str) -> anyhow::Result<()> {
 pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let members = members(rig);
-    let from_us = rig.fault(&format!("kill {} for good, and abandon their shards", members.join(" and ")))?;
+    let from_us = rig
+        .fault(&format!("kill {} for good, retire them, and abandon their shards", members.join(" and ")))?;
     members.iter().try_for_each(|node| rig.process(node).crash())?;
     rig.wait_for("say that shards have stopped", |status| !status.unreadable_shards.is_empty())?;
     rig.at(FAULT_AT + 12);
     ensure!(rig.operate(&["admin", "abandon"]).is_err(), "shards were abandoned without --lose-data");
+    for node in &members {
+        let is_refused = rig.operate(&["admin", "abandon", "--lose-data"]).is_err();
+        ensure!(is_refused, "shards were abandoned that {node} may have");
+        rig.operate(&["admin", "retire-node", node, "--lose-data"])?;
+    }
     rig.operate(&["admin", "abandon", "--lose-data"])?;
     let until_us = wall_us();
     rig.note(Note::StateLost { from_us, until_us })

@@ -424,12 +424,9 @@ impl LagTracker {
         (0..).zip(self.taps.iter().zip(cluster.taps.iter())).filter(has_returned).map(|(id, _)| id).collect()
     }
 
-    /// Whether this process has yet to hear some live tap that the cluster waits for.
-    pub fn awaits_taps(&self, cluster: &ClusterState) -> bool {
-        self.taps.iter().zip(cluster.taps.iter()).any(|(lag, tap)| {
-            let is_live = tap.until_us.is_none() && tap.feed.is_some_and(|feed| feed.live);
-            is_live && lag.last.is_none() && !lag.is_given_up
-        })
+    /// Whether this process has heard every live tap, those that are given up on included.
+    pub fn has_heard_all(&self, cluster: &ClusterState) -> bool {
+        self.taps.iter().zip(cluster.taps.iter()).all(|(lag, tap)| !tap.is_live() || lag.last.is_some())
     }
 
     /// Names the taps that are silent or too far behind. `in_touch` says that this node has a leader and an epoch.

@@ -582,18 +582,18 @@ fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it()
 }
 
 #[test]
-fn a_new_process_awaits_each_tap_until_it_has_heard_it_or_the_cluster_goes_on_without_it() {
+fn a_new_process_has_yet_to_hear_a_silent_tap_also_if_that_is_given_up_on() {
     for is_heard in [true, false] {
         let mut listener = Listener::new();
         listener.listen(5, None);
-        assert!(!listener.lags.awaits_taps(&listener.cluster), "it has only stalled");
+        assert!(listener.lags.has_heard_all(&listener.cluster), "it has only stalled");
         listener.restart();
         listener.listen(5, None);
-        assert!(listener.lags.awaits_taps(&listener.cluster));
+        assert!(!listener.lags.has_heard_all(&listener.cluster));
         if !is_heard {
             listener.give_up();
         }
         listener.listen(1, is_heard.then_some(0));
-        assert!(!listener.lags.awaits_taps(&listener.cluster));
+        assert_eq!(listener.lags.has_heard_all(&listener.cluster), is_heard);
     }
 }

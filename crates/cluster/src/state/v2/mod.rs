@@ -99,6 +99,7 @@ impl Member {
             boot_nonce: self.boot_nonce,
             last_commit: self.last_commit,
             outbox: self.outbox.clone(),
+            admitted: true,
         }
     }
 }
