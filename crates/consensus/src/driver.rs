@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crosstap_net::Tls;
-use crosstap_timing::{ELECTION_MAX_US, ELECTION_MIN_US, MILLISECOND, RAFT_HEARTBEAT_US};
+use crosstap_timing::{ELECTION_MAX_US, ELECTION_MIN_US, MILLISECOND, QUIET_LEADER_US, RAFT_HEARTBEAT_US};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
@@ -214,7 +214,7 @@ fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),
         // A leader without a quorum stops its heartbeats, so that the followers it still reaches may vote.
-        quorum_loss_probe_interval: Some(3 * ELECTION_MAX_MS),
+        quorum_loss_probe_interval: Some(QUIET_LEADER_US / MILLISECOND),
         // The leader sends a peer what it has lost. The boot rule is what makes that safe.
         allow_log_reversion: Some(true),
         backoff: Some("20ms 50ms 100ms ...100ms".into()),

@@ -36,6 +36,8 @@ pub const RAFT_HEARTBEAT_US: u64 = 100 * MILLISECOND;
 /// A follower campaigns after silence of the longer time (the leader's lease) plus a time between the two.
 pub const ELECTION_MIN_US: u64 = 400 * MILLISECOND;
 pub const ELECTION_MAX_US: u64 = 800 * MILLISECOND;
+/// A leader whose lease has run out sends nothing for this long, and then tries again.
+pub const QUIET_LEADER_US: u64 = 3 * ELECTION_MAX_US;
 /// How long a call waits on an old link before it tries a new one as well.
 pub const OLD_LINK_US: u64 = 500 * MILLISECOND;
 /// A candidate counts only the votes that arrive this soon after it first asked for one.

@@ -16,6 +16,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 
+use crosstap_timing::{ELECTION_MAX_US, QUIET_LEADER_US};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogState, RaftLogReader};
@@ -112,6 +113,15 @@ impl Store {
     }
 }
 
+/// How long an election may go on after a vote that took `sync` to store. The winner and its followers each have one more
+/// to store. If that outlasts the winner's lease, it keeps quiet for a while before they hear of it.
+fn rest_of_election(sync: Duration) -> Duration {
+    let lease = Duration::from_micros(ELECTION_MAX_US);
+    let quiet =
+        if 2 * sync > lease { lease + Duration::from_micros(QUIET_LEADER_US) } else { Duration::ZERO };
+    2 * sync.min(LONGEST_VOTE_SYNC) + quiet
+}
+
 fn closed() -> io::Error {
     io::Error::other("the Raft log is closed")
 }
@@ -161,7 +171,7 @@ impl RaftLogStorage<Types> for Store {
         let began = Instant::now();
         self.election_until.send_replace(began + LONGEST_VOTE_SYNC);
         self.write_durably(Record::Vote(vote.clone())).await?;
-        self.election_until.send_replace(Instant::now() + 2 * began.elapsed().min(LONGEST_VOTE_SYNC));
+        self.election_until.send_replace(Instant::now() + rest_of_election(began.elapsed()));
         Ok(())
     }
 
