@@ -21,3 +21,5 @@ A longer queue would only put that off. `a_holder_that_has_been_paused_for_long_
 **Cost.** `abandon` waits for a call's time limit if a holder's host is silent. A holder that can never join has to be stopped first. So has a proxy at its address that takes calls and stays silent for 5 s.
 
 **Tests.** The three named `nothing_is_abandoned_that_…` in `crates/cli` were each seen to fail first.
+
+**Since 0.6.0.** The calls are gone, and the long pause is closed: a holder that is down [has to be retired first](../abandon-needs-retirement.md).

@@ -17,3 +17,5 @@ It takes the candidates in turn. Pieces that are short are fetched before those 
 **Measured.** One of four nodes lost its pieces and had a full disk. 0.5.0 still had 20 pieces short after 27 s, and the fix none after 12 s.
 
 **Tests.** `a_holder_that_cannot_write_its_copy_again_…` in `crates/cluster` was seen to fail first. `a_copy_that_was_passed_on_…` tests the order.
+
+**Since 0.6.0.** Two such holders [no longer count each other](../abandon-needs-retirement.md).

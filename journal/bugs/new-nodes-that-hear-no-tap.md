@@ -26,3 +26,5 @@ one tap's outage would drive all shards to the last node. Moving the shards back
 **Cost.** A node that returns waits for its shards until the taps have reached it, also if most nodes return with it. If a tap is away, it waits until that is given up on.
 
 **Test.** `nodes_without_shards_get_none_and_give_up_on_no_tap_…` in `crates/cluster` was seen to fail first.
+
+**Since 0.6.0.** The case of a tap that is given up on is closed, and the report is gone: a node [has to be admitted](../admission.md).

@@ -19,3 +19,5 @@ Only the sink could tell the two apart, by the other nodes' marks. But a cluster
 **Cost.** If the only voter is restarted after further voters were put in its file, but before `add-node`, it waits until they run, or for `--force-vote`.
 
 **Tests.** `a_disk_from_its_time_as_the_only_voter_…` in `crates/consensus` fails without the fix. `the_only_voter_does_not_wait_for_one_that_it_added_…` was seen to fail before the second.
+
+**Since 0.6.0.** What is called open above is closed: the only voter now [goes by the marks in the sink](../seats-in-the-log.md), and waits while that is away.

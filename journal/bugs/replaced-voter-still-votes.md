@@ -49,3 +49,5 @@ carries two tenures, and each start costs every node a small write. Voters that 
 
 **Tests.** Six in `tests/consensus/twins.rs` were seen to fail first. `nor_does_a_replaced_voter_that_knew_of_the_new_address` was an expected failure, and passed unchanged. It
 now tries one commit, like its sibling, since twelve that fail take a minute. The tester's history kept all 5,025 records, none late.
+
+**Since 0.6.0.** The first three cases under *Not covered* are closed: [tenures are in the log, and the only voter proves its seat](../seats-in-the-log.md).
