@@ -21,4 +21,17 @@ Freshness goes by a frame's own timestamp. The reader moves a frame up to its pr
 which is now intended. Pipes no longer ask the nodes for an allowance, so the time since the last fresh frame [counts against `max-lag`](bugs/quiet-pipe-has-less-than-max-lag.md).
 What an agent that is given up on holds is refused, spooled and a gap.
 
+Real `tcpdump` on loopback, one run, with short connections at random times. Every packet was counted in each case.
+
+| Pipe | Connections a second | Gap, of 66 s |
+|---|--:|--:|
+| `-U --immediate-mode` | 1 and 20 | 0 s |
+| the same, stopped for 35 s | 1 | 38 s |
+| `-U` alone | 20 | 0 s |
+| `-U` alone | 1 | 56 s |
+
+So a light link needs `--immediate-mode`: without it, its frames look like those of a slow clock.
+
+**Size.** 382 lines of source added and 601 removed, counting tests that stood in the same files.
+
 **Tests.** `source::live_pipe::tests` in `crates/agent`, and `live::` in `crates/cli`.

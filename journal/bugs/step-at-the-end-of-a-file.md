@@ -1,5 +1,7 @@
 # A step back at the end of a file has the next file left out
 
+This describes 0.6.0. Such files are [now refused](../files-that-overlap.md), and the tests ask for that.
+
 **Found by** the fixer of [rotations of light links](rotations-of-light-links.md), while writing a test. It is open, and was in 0.5.0.
 
 **How it showed.** A tap's clock stepped back by 30 s within the last 64 frames of a rotation's file. The next file was "not read, because it begins before" that one ends, and the command failed.

@@ -1,5 +1,7 @@
 # A stray timestamp on a file's first frame split a rotation
 
+This describes 0.6.0. Such files are [now refused](../files-that-overlap.md), and the tests ask for that.
+
 **Found by** an independent tester of the fixes to captures. It was in 0.5.0. It is fixed by a refusal, but for the cases under "Still open".
 
 **How it showed.** The first frames of one of eleven files were stamped 30 s early. Each file became a tap, with a warning. Whole records named those taps, and six had the wrong counts.
