@@ -179,7 +179,7 @@ impl Grouper {
 pub fn follows_in_time(earlier: &Input, later: &Input) -> bool {
     earlier.head.first_us.zip(later.head.first_us).is_some_and(|(earlier_us, later_us)| {
         // Frames from several queues overlap a little where the file is changed.
-        let overlap_us = MAX_OVERLAP_US.min((later_us - earlier_us) / 10);
+        let overlap_us = MAX_OVERLAP_US.min(later_us.saturating_sub(earlier_us) / 10);
         later_us > earlier_us && earlier.end_by(later_us + overlap_us).is_some()
     })
 }

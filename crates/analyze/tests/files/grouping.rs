@@ -50,6 +50,13 @@ fn several_taps_rotations_are_told_apart() {
 }
 
 #[test]
+fn a_tap_may_begin_just_before_the_last_file_of_anothers_rotation() {
+    let file = |port, start_ms: i64| pcap(&download(port, start_ms * 1000, 1, 1000));
+    let folder = Folder::of(&[("e1", file(1, 0)), ("e2", file(2, 9000)), ("w", file(3, 8900))]);
+    assert_eq!(folder.run("*").taps, ["e", "w"]);
+}
+
+#[test]
 fn short_captures_of_the_same_time_are_no_rotation() {
     let (a, b) = split(&download(40_000, 0, 2, 1000));
     let run = Folder::of(&[("tap-1.pcap", pcap(&a)), ("tap-2.pcap", pcap(&b))]).run("*");
