@@ -96,7 +96,7 @@ fn a_truncated_file_is_counted_and_exported_and_then_named() {
     let text = fail_with(&mut analyze(&dir, "cut.pcap b.pcap --out out"), "cut.pcap: is truncated");
     let records = read(&dir.path().join("out"), &mut Labels::default());
     assert_eq!((printed_counter(&text, "counted"), sightings(&records)), (17, 17));
-    assert!(!records[0].partial_reasons.is_empty());
+    assert!(records[0].partial_reasons.names_gaps());
 }
 
 #[test]
