@@ -282,7 +282,7 @@ fn downloads(count: u16, every_us: i64, segments: u32) -> Vec<Frame> {
 }
 
 #[test]
-fn an_early_end_among_short_connections_is_a_gap() {
+fn an_early_end_among_short_connections_is_marked() {
     // The second is so sparse that the capture ends between two connections.
     for every_us in [40_000, SECOND] {
         let (a, b) = split(&downloads((60 * SECOND / every_us) as u16, every_us, 20));
@@ -479,7 +479,7 @@ fn an_empty_file_of_another_name_is_no_gap() {
 }
 
 #[test]
-fn a_drop_before_the_first_frame_leaves_a_late_start_its_gap() {
+fn a_drop_before_the_first_frame_leaves_a_late_start_its_marks() {
     let (a, b) = split(&downloads(1000, 100_000, 1));
     let mut file = PcapNg::new(1);
     during(&b, 60..100).iter().enumerate().for_each(|(at, frame)| file.frame(0, frame, (at == 0).into()));
