@@ -16,4 +16,4 @@ Holding the vote back would break a promise instead: a dead voter could not be r
 
 **Cost.** A new voter counts one commit later.
 
-**Test.** `an_added_voter_that_refuses_to_start_…` in `crates/cli` fails with the old program.
+**Test.** `an_added_voter_with_a_wrong_sink_…` in `crates/cli` fails with the old program.

@@ -69,7 +69,7 @@ impl ClusterState {
 
     /// A node that was added counts from its first start, so that a cluster of one goes on meanwhile. A new cluster waits
     /// for those that it was founded with.
-    fn counts_on(&self, member: &Member) -> bool {
+    pub(crate) fn counts_on(&self, member: &Member) -> bool {
         self.totals.committed_bytes == 0 || member.epoch > 0
     }
 }

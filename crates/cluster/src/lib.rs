@@ -10,6 +10,7 @@ mod controller;
 mod copy_rule;
 pub mod node;
 pub mod object;
+pub mod publish;
 pub mod settings;
 pub mod state;
 pub mod worker;

@@ -9,6 +9,10 @@ use crate::credentials::Authority;
 use crate::{Config, ConfigError, Identity, render};
 
 pub const FILE_NAME: &str = "crosstap.toml";
+/// Lets a node whose configuration lies beside it found the cluster, once.
+pub const TICKET_FILE: &str = "founding-ticket";
+const TICKET_TEXT: &str =
+    "The node that founds the cluster removes this file. Without it, run `crosstap admin found`.\n";
 const AUTHORITY_DIR: &str = "ca";
 const AUTHORITY_FILE: &str = "authority.pem";
 const CREDENTIALS_DIR: &str = "credentials";
@@ -34,7 +38,19 @@ pub fn create(dir: &Path, config: &Config) -> Result<(), ConfigError> {
     for identity in config.identities() {
         write_credentials(dir, &authority, &identity)?;
     }
+    let ticket = dir.join(TICKET_FILE);
+    std::fs::write(&ticket, TICKET_TEXT).map_err(ConfigError::io(&ticket))?;
     write_new(&dir.join(FILE_NAME), &render::render(config), 0o644).map(drop)
+}
+
+pub fn has_ticket(dir: &Path) -> bool {
+    dir.join(TICKET_FILE).exists()
+}
+
+/// Once this has succeeded, no crash brings the ticket back. It fails if there is none.
+pub fn remove_ticket(dir: &Path) -> std::io::Result<()> {
+    std::fs::remove_file(dir.join(TICKET_FILE))?;
+    std::fs::File::open(dir)?.sync_all()
 }
 
 /// Issues credentials for one more party, using the authority in `dir`, and returns their path.

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 pub use credentials::Credentials;
-pub use directory::{FILE_NAME, create, issue};
+pub use directory::{FILE_NAME, TICKET_FILE, create, has_ticket, issue, remove_ticket};
 pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
 pub use voters::lopsided_votes;
 
@@ -130,6 +130,8 @@ impl Config {
         })?;
         let mut dir = std::path::absolute(&path).map_err(ConfigError::io(&path))?;
         dir.pop();
+        // The cluster state holds the sink's path, which must not depend on how the file was reached.
+        let dir = dir.canonicalize().map_err(ConfigError::io(&path))?;
         parse::parse(&text, dir).map_err(|fault| match fault.offset {
             Some(offset) => {
                 let line = parse::line_number(&text, offset);

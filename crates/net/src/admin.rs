@@ -17,6 +17,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::STATUS_T
 
 /// Long enough to outlast an election.
 const CHANGE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::CHANGE_TIMEOUT_US);
+/// Long enough for nodes that are started together with the command.
+const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(200);
 
 /// A failure that waiting may cure, unlike a refused connection or certificate.
@@ -126,6 +128,25 @@ impl AdminClient {
             AdminReply::Unavailable(reason) => bail!(NotYet(format!("node {name} has not joined: {reason}"))),
             other => bail!("node {name} answered {other:?}"),
         }
+    }
+
+    /// Orders the voters to found a cluster, until one of them is in one. Only the founder acts on it.
+    pub async fn found(&self) -> anyhow::Result<()> {
+        let deadline = Instant::now() + FOUNDING_TIMEOUT;
+        let order = async |node: &NodeEntry| loop {
+            match self.ask_status(&node.name, &node.address, &AdminRequest::Found).await {
+                Err(_) if Instant::now() < deadline => sleep(RETRY).await,
+                outcome => return outcome,
+            }
+        };
+        let mut orders: FuturesUnordered<_> =
+            self.nodes.iter().filter(|node| node.voter).map(order).collect();
+        let mut causes = Vec::new();
+        while let Some(outcome) = orders.next().await {
+            let Err(error) = outcome else { return Ok(()) };
+            causes.push(format!("{error:#}"));
+        }
+        bail!("no cluster has formed; repeat this once the nodes can go on:\n  {}", causes.join("\n  "))
     }
 
     /// Returns once the change is committed. However often it has to be sent, it takes effect at most once.

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use crosstap_cluster::node::Node;
 use crosstap_cluster::state::{Command, StoredCommand};
-use crosstap_config::Config;
-use crosstap_consensus::{Consensus, Readiness};
+use crosstap_consensus::Readiness;
 use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
@@ -13,21 +12,21 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::handle::Handle;
-use crate::replica::Replica;
+use crate::listener::Services;
 use crate::settings;
 
 const MARK_WAIT: Duration = Duration::from_secs(3);
 const RELEASE_WAIT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
 
-pub async fn serve(
-    link: Link,
-    config: &Config,
-    node: &Handle,
-    consensus: &Consensus<Replica>,
-) -> anyhow::Result<()> {
+pub async fn serve(link: Link, services: &Services) -> anyhow::Result<()> {
+    let Services { node, consensus, founder, .. } = services;
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_ADMIN_FRAME_BYTES).await? {
+        let request = messages::decode(&frame)?;
         let Some(status) = node.status().await else {
+            if let AdminRequest::Found = request {
+                founder.order();
+            }
             let reason = match consensus.readiness().borrow().clone() {
                 Readiness::Waiting(reason) | Readiness::Aside(reason) => reason,
                 _ => "it is starting".into(),
@@ -35,8 +34,8 @@ pub async fn serve(
             writer.send(&[messages::encode(&AdminReply::Unavailable(reason))]).await?;
             continue;
         };
-        let reply = match messages::decode(&frame)? {
-            AdminRequest::Status => AdminReply::Status(Box::new(status)),
+        let reply = match request {
+            AdminRequest::Status | AdminRequest::Found => AdminReply::Status(Box::new(status)),
             AdminRequest::FreshStatus => node
                 .ask_afresh(Node::status_since)
                 .await
@@ -44,7 +43,7 @@ pub async fn serve(
             AdminRequest::NextSequence => {
                 AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
             }
-            AdminRequest::Change(change) => make_change(change, config, node, consensus).await,
+            AdminRequest::Change(change) => make_change(change, services).await,
         };
         writer.send(&[messages::encode(&reply)]).await?;
     }
@@ -55,12 +54,8 @@ fn stopping() -> AdminReply {
     AdminReply::Unavailable("it is stopping".into())
 }
 
-async fn make_change(
-    command: AdminCommand,
-    config: &Config,
-    node: &Handle,
-    consensus: &Consensus<Replica>,
-) -> AdminReply {
+async fn make_change(command: AdminCommand, services: &Services) -> AdminReply {
+    let Services { config, node, consensus, sink, .. } = services;
     if let Admin::Set(change) = command.change
         && let Err(error) = settings::check_change(config, change)
     {
@@ -71,6 +66,14 @@ async fn make_change(
         Err(reply) => return reply,
         Ok(Some(reason)) => return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason))),
         Ok(None) => {}
+    }
+    let voters = consensus.voters().borrow().clone();
+    if let (Admin::MoveSink { address, own_addresses }, None) = (&command.change, outcome())
+        && let Err(error) =
+            sink.prepare_move(own_addresses.get(sink.node()).unwrap_or(address), &voters).await
+    {
+        let reason = format!("the sink was not moved, since node {} cannot use it: {error:#}", sink.node());
+        return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
     }
     let change = command.change.clone();
     let change =
@@ -142,7 +145,7 @@ mod tests {
 
     use crosstap_cluster::settings::Tuning;
     use crosstap_cluster::state::ClusterState;
-    use crosstap_config::NodeEntry;
+    use crosstap_config::{Config, NodeEntry};
     use crosstap_protocol::ids::NodeId;
     use crosstap_timing::SteadyTime;
     use futures::FutureExt;

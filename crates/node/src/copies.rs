@@ -12,19 +12,19 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use crosstap_cluster::object::Object;
+use crosstap_cluster::publish::Answer;
 use crosstap_net::{Client, Link, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
-use futures::future::{BoxFuture, try_join_all};
+use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::time::timeout;
 
-use crate::agreement::{Answer, Question};
 use crate::disk::Disk;
 use crate::pack::{self, Pack};
-use crate::sink::{NodeSink, Witnesses};
+use crate::sink::NodeSink;
 use crate::stripes::{self, Joiner, Stripe};
 
 const MAX_REQUEST_BYTES: usize = 1 << 10;
@@ -41,7 +41,7 @@ pub enum Request {
     Store(Stripe),
     Fetch(ObjectKey),
     /// The reply is an [`Answer`], and no pack file.
-    CheckMark(Question),
+    CheckMark(u64),
 }
 
 pub async fn serve(
@@ -75,9 +75,9 @@ pub async fn serve(
                 Request::Fetch(key) => {
                     tokio::spawn(async move { Some(pack::encode(&[disk.read(key).await?])) })
                 }
-                Request::CheckMark(question) => {
+                Request::CheckMark(mark) => {
                     tokio::spawn(
-                        async move { Some(vec![messages::encode(&sink.answer(&peer, question).await?)]) },
+                        async move { Some(vec![messages::encode(&sink.answer(&peer, mark).await?)]) },
                     )
                 }
             };
@@ -143,6 +143,17 @@ impl Peers {
         async { pack::decode(reply.await.ok()?).ok()?.pop() }
     }
 
+    /// Asks whether a peer's sink has this node's mark. `None` if the peer does not answer, or cannot read its sink.
+    pub fn check_mark(
+        &mut self,
+        node: &NodeSpec,
+        mark: u64,
+        limit: Duration,
+    ) -> impl Future<Output = Option<Answer>> + use<> {
+        let reply = self.call(node, Request::CheckMark(mark), None, limit);
+        async { messages::decode(&reply.await.ok()?).ok() }
+    }
+
     fn call(
         &mut self,
         node: &NodeSpec,
@@ -170,18 +181,6 @@ impl Peers {
             reply,
         });
         answer
-    }
-}
-
-impl Witnesses for Peers {
-    fn ask(
-        &mut self,
-        node: &NodeSpec,
-        question: Question,
-        limit: Duration,
-    ) -> BoxFuture<'static, Option<Answer>> {
-        let reply = self.call(node, Request::CheckMark(question), None, limit);
-        Box::pin(async { messages::decode(&reply.await.ok()?).ok() })
     }
 }
 

@@ -24,9 +24,6 @@ const DELTAS_SAMPLED: usize = 4096;
 /// Holds the name of the cluster's marker.
 const OWNER_FILE: &str = "cluster";
 
-/// The same, for an earlier release's directory that does not show whose it is. Any sign outranks it.
-const FIRST_USER_FILE: &str = "cluster.presumed";
-
 /// A sink that is away must not hold up the start.
 const SINK_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -61,36 +58,35 @@ pub fn fits_key(dir: &Path, store: &Store, hash_key: [u8; 16], genesis: &Cluster
     }
 }
 
-/// Notes that the directory is that of the cluster with this marker, or fails if it holds another's state.
+/// Notes that the directory is that of the cluster with this marker. It fails if the directory holds another's state, or
+/// state that shows no owner and that the operator has not `adopted`.
 ///
 /// Earlier releases noted no owner. `fits` says whether the stored connections were sharded under this cluster's key.
-pub async fn claim(dir: &Path, marker: &str, fits: impl FnOnce() -> Option<bool>) -> anyhow::Result<()> {
-    let (owner, first_user) = (read_note(&dir.join(OWNER_FILE))?, dir.join(FIRST_USER_FILE));
+pub async fn claim(
+    dir: &Path,
+    marker: &str,
+    adopted: bool,
+    fits: impl FnOnce() -> Option<bool>,
+) -> anyhow::Result<()> {
+    let owner = read_note(&dir.join(OWNER_FILE))?;
     if owner == marker.as_bytes() {
         return Ok(());
     }
     if has_pieces(dir)? || dir.join("raft/raft.log").try_exists()? {
         let is_own = match names_anothers(&owner, marker).then_some(false).or_else(fits) {
+            None if is_damaged_copy(&owner, marker) => Some(true),
             None => is_own_by_sink(dir, marker).await,
             known => known,
         };
-        // That may be told at a later start.
-        let Some(is_own) = is_own else {
-            ensure!(
-                !names_anothers(&read_note(&first_user)?, marker),
-                "a cluster with other credentials has used it; start this node with that cluster's configuration, \
-                 or if that start was a mistake, remove {}",
-                first_user.display()
-            );
-            return Ok(write_note(&first_user, marker)?);
-        };
         ensure!(
-            is_own,
+            is_own.or(adopted.then_some(true)).context(
+                "it holds a cluster's state, and nothing shows whose. If it is this cluster's, start the node \
+                 once with --adopt-data"
+            )?,
             "it holds the state of a cluster with other credentials or shards; start this node with that \
              cluster's configuration, or on an empty directory, which leaves all records in the sink"
         );
     }
-    _ = fs::remove_file(first_user);
     Ok(write_note(&dir.join(OWNER_FILE), marker)?)
 }
 
@@ -112,13 +108,18 @@ fn write_note(path: &Path, marker: &str) -> io::Result<()> {
     File::open(path.with_file_name("."))?.sync_all()
 }
 
-/// Whether `owner` is another cluster's marker, and not a damaged file. Two markers share about one digit in 16.
+/// Whether `owner` differs from `marker` in few digits. Two clusters' markers share about one in 16.
+fn is_damaged_copy(owner: &[u8], marker: &str) -> bool {
+    let digits = owner.iter().zip(marker.as_bytes()).skip(MARKER_PREFIX.len());
+    4 * digits.filter(|(digit, own)| digit == own).count() >= 3 * (marker.len() - MARKER_PREFIX.len())
+}
+
+/// Whether `owner` is another cluster's marker, and not a damaged file.
 fn names_anothers(owner: &[u8], marker: &str) -> bool {
-    let own = &marker.as_bytes()[MARKER_PREFIX.len()..];
-    owner.strip_prefix(MARKER_PREFIX.as_bytes()).is_some_and(|digits| {
-        let shared = digits.iter().zip(own).filter(|(digit, own)| digit == own).count();
-        digits.len() == own.len() && digits.iter().all(u8::is_ascii_hexdigit) && 4 * shared < 3 * own.len()
-    })
+    let digits = owner.strip_prefix(MARKER_PREFIX.as_bytes());
+    let is_marker =
+        owner.len() == marker.len() && digits.is_some_and(|digits| digits.iter().all(u8::is_ascii_hexdigit));
+    is_marker && !is_damaged_copy(owner, marker)
 }
 
 /// Goes by the markers in the sink where the node last found its own. `init` may have added a newer cluster's.
@@ -148,12 +149,18 @@ mod tests {
             let dir = tempfile::tempdir().unwrap();
             let dir = dir.path();
             lock(dir).unwrap();
-            claim(dir, OTHER, || None).await.unwrap();
-            claim(dir, OWN, || None).await.unwrap();
+            claim(dir, OTHER, false, || None).await.unwrap();
+            claim(dir, OWN, false, || None).await.unwrap();
             fs::create_dir(dir.join("raft")).unwrap();
             fs::write(dir.join(state), "").unwrap();
-            assert!(claim(dir, OTHER, || None).await.unwrap_err().to_string().contains("other credentials"));
-            claim(dir, OWN, || None).await.unwrap();
+            assert!(
+                claim(dir, OTHER, false, || None)
+                    .await
+                    .unwrap_err()
+                    .to_string()
+                    .contains("other credentials")
+            );
+            claim(dir, OWN, false, || None).await.unwrap();
         }
     }
 
@@ -164,37 +171,32 @@ mod tests {
         lock(dir).unwrap();
         fs::write(dir.join("pieces/0.bundle"), "").unwrap();
         fs::write(dir.join("sink"), sink.path().to_str().unwrap()).unwrap();
-        claim(dir, OTHER, || None).await.expect("the sink is away");
+        assert!(claim(dir, OTHER, false, || None).await.is_err(), "the sink is away");
 
         fs::write(sink.path().join(OWN), "").unwrap();
-        assert!(claim(dir, OTHER, || None).await.is_err());
-        claim(dir, OWN, || None).await.unwrap();
+        assert!(claim(dir, OTHER, false, || None).await.is_err());
+        claim(dir, OWN, false, || None).await.unwrap();
         drop(sink);
-        assert!(claim(dir, OTHER, || None).await.is_err());
+        assert!(claim(dir, OTHER, false, || None).await.is_err());
     }
 
     /// A node whose sink is on S3 remembers none.
     #[tokio::test]
-    async fn an_earlier_releases_directory_shows_its_owner_without_connections_or_a_marker() {
+    async fn the_first_start_on_an_earlier_releases_directory_that_shows_no_owner_needs_the_operators_word() {
         let dir = tempfile::tempdir().unwrap();
         let dir = dir.path();
         lock(dir).unwrap();
         fs::create_dir(dir.join("raft")).unwrap();
         fs::write(dir.join("raft/raft.log"), "").unwrap();
-        claim(dir, OWN, || None).await.unwrap();
-        assert!(claim(dir, OTHER, || None).await.is_err(), "another cluster's directory was taken");
-    }
-
-    /// An open bug: see journal/bugs/l6-*.md.
-    #[tokio::test]
-    #[should_panic(expected = "another cluster's directory was taken")]
-    async fn the_first_start_on_an_earlier_releases_directory_shows_its_owner_too() {
-        let dir = tempfile::tempdir().unwrap();
-        let dir = dir.path();
-        lock(dir).unwrap();
-        fs::create_dir(dir.join("raft")).unwrap();
-        fs::write(dir.join("raft/raft.log"), "").unwrap();
-        assert!(claim(dir, OTHER, || None).await.is_err(), "another cluster's directory was taken");
+        for marker in [OTHER, OWN] {
+            assert!(
+                claim(dir, marker, false, || None).await.unwrap_err().to_string().contains("--adopt-data")
+            );
+        }
+        assert!(claim(dir, OTHER, true, || Some(false)).await.is_err());
+        claim(dir, OWN, true, || None).await.unwrap();
+        claim(dir, OWN, false, || None).await.unwrap();
+        assert!(claim(dir, OTHER, true, || None).await.is_err(), "another cluster's directory was taken");
     }
 
     #[tokio::test]
@@ -205,12 +207,12 @@ mod tests {
         fs::write(dir.join("pieces/0.bundle"), "").unwrap();
         fs::write(dir.join("sink"), sink.path().to_str().unwrap()).unwrap();
         [OWN, OTHER].iter().for_each(|marker| fs::write(sink.path().join(marker), "").unwrap());
-        claim(dir, OTHER, || None).await.unwrap();
-        assert!(claim(dir, OTHER, || Some(false)).await.is_err());
+        assert!(claim(dir, OTHER, false, || None).await.is_err());
+        assert!(claim(dir, OTHER, false, || Some(false)).await.is_err());
 
         fs::remove_file(sink.path().join(OWN)).unwrap();
-        claim(dir, OWN, || Some(true)).await.unwrap();
-        assert!(claim(dir, OTHER, || None).await.is_err());
+        claim(dir, OWN, false, || Some(true)).await.unwrap();
+        assert!(claim(dir, OTHER, false, || None).await.is_err());
     }
 
     #[tokio::test]
@@ -224,12 +226,12 @@ mod tests {
             let mut damaged = own.clone().into_bytes();
             damaged[bit / 8] ^= 1 << (bit % 8);
             fs::write(dir.join(OWNER_FILE), damaged).unwrap();
-            assert!(claim(dir, &other, || Some(false)).await.is_err());
-            claim(dir, &own, || None).await.unwrap();
+            assert!(claim(dir, &other, false, || Some(false)).await.is_err());
+            claim(dir, &own, false, || None).await.unwrap();
         }
-        claim(dir, &own, || Some(true)).await.unwrap();
+        claim(dir, &own, false, || Some(true)).await.unwrap();
         assert_eq!(fs::read_to_string(dir.join(OWNER_FILE)).unwrap(), own);
-        assert!(claim(dir, &other, || None).await.is_err());
+        assert!(claim(dir, &other, false, || None).await.is_err());
     }
 
     #[tokio::test]
@@ -239,7 +241,7 @@ mod tests {
         lock(dir).unwrap();
         // Reading this from its start gives EIO, as a bad sector does.
         std::os::unix::fs::symlink("/proc/self/mem", dir.join(OWNER_FILE)).unwrap();
-        claim(dir, OWN, || None).await.unwrap();
+        claim(dir, OWN, false, || None).await.unwrap();
         assert_eq!(fs::read_to_string(dir.join(OWNER_FILE)).unwrap(), OWN);
     }
 }

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::object::Object;
+use crosstap_cluster::publish::{SinkEvent, SinkJob};
 use crosstap_cluster::state::{ClusterState, StoredCommand};
 use crosstap_cluster::worker::Job;
 use crosstap_protocol::clock::HostClock;
@@ -39,14 +40,22 @@ pub struct Driver {
     pub services: Services,
     pub workers: Vec<std::sync::mpsc::Sender<Job>>,
     pub peers: Peers,
+    /// Links of their own, since a slow sink's answers must hold up no fetch.
+    pub witnesses: Peers,
     pub sink: NodeSink,
+    /// Why the node must not run.
+    pub refusal: Option<String>,
     pub reporter: Reporter,
     pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
 }
 
 impl Driver {
-    /// Runs until the node is retired.
-    pub async fn run(mut self, held: Vec<Input>, mut events: mpsc::UnboundedReceiver<Event>) {
+    /// Runs until the node is retired, or fails if it is refused.
+    pub async fn run(
+        mut self,
+        held: Vec<Input>,
+        mut events: mpsc::UnboundedReceiver<Event>,
+    ) -> anyhow::Result<()> {
         let mut dark_taps = DarkTapsFile::open(&self.data_dir);
         self.node.recall_dark_taps(dark_taps.kept.clone());
         held.into_iter().for_each(|input| self.handle(input));
@@ -58,6 +67,9 @@ impl Driver {
         let mut ticks = tokio::time::interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         while self.node.cluster().member(self.me).membership != Membership::Retired {
+            if let Some(reason) = self.refusal.take() {
+                anyhow::bail!(reason);
+            }
             tokio::select! {
                 Some(event) = events.recv() => self.handle_event(event),
                 _ = ticks.tick() => {
@@ -74,7 +86,6 @@ impl Driver {
                             leaders.mark_changed();
                             voters.mark_changed();
                         }
-                        self.sink.follow(self.node.cluster(), &cluster, self.me);
                         log_changes(self.node.cluster(), &cluster, self.me);
                         self.handle(Input::ClusterState(cluster));
                     }
@@ -92,6 +103,7 @@ impl Driver {
                 }
             }
         }
+        Ok(())
     }
 
     fn handle_event(&mut self, event: Event) {
@@ -144,13 +156,15 @@ impl Driver {
                 Output::Store { request, node, objects } => self.store(request, node, objects),
                 Output::Fetch { request, node, key, len } => self.fetch(request, node, key, len),
                 Output::Publish { request, path, bytes, allowance_us, may_be_there } => {
-                    let (sink, allowance) = (self.sink.clone(), Duration::from_micros(allowance_us));
+                    let upload =
+                        self.sink.publish(path, bytes, Duration::from_micros(allowance_us), may_be_there);
                     self.answer(async move {
-                        let held = sink.publish(&path, bytes, allowance, may_be_there).await;
+                        let held = upload.await;
                         let held_us = held.map_or(0, |held| held.as_micros() as u64);
                         Input::Published { request, durable: held.is_some(), held_us }
                     });
                 }
+                Output::Sink(job) => self.check_sink(job),
                 Output::Scrub { mut objects } => {
                     objects.sort_unstable();
                     let scrubbed =
@@ -188,6 +202,26 @@ impl Driver {
             self.peers.fetch(&self.node.cluster().member(node).spec, key, len).boxed()
         };
         self.answer(object.map(move |object| Input::Fetched { request, object }));
+    }
+
+    fn check_sink(&mut self, job: SinkJob) {
+        match job {
+            SinkJob::Use(using) => self.sink.follow(using),
+            SinkJob::Mark { mark } => {
+                let marked = self.sink.leave_mark(mark);
+                self.answer(
+                    marked.map(move |is_written| Input::Sink(SinkEvent::Marked { mark, is_written })),
+                );
+            }
+            SinkJob::Ask { mark, node, limit_us } => {
+                let (peer, limit) = (&self.node.cluster().member(node).spec, Duration::from_micros(limit_us));
+                let answer = self.witnesses.check_mark(peer, mark, limit);
+                self.answer(
+                    answer.map(move |answer| Input::Sink(SinkEvent::Answered { mark, node, answer })),
+                );
+            }
+            SinkJob::Refuse(reason) => self.refusal = Some(reason),
+        }
     }
 
     fn keep(&self, name: String, bytes: Bytes) {

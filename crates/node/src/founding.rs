@@ -1,13 +1,15 @@
-//! What a new cluster asks of its sink: that it is there, and that no other cluster has used it.
+//! When a cluster may be founded: on the operator's word, in a sink that is there and that no other cluster has used.
+//!
+//! Nodes with empty disks cannot tell a new cluster from one that they have lost, so the word holds for one founding only.
 
 use std::fs;
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::mpsc;
-use std::time::Duration;
+use std::sync::{Arc, Mutex, mpsc};
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use crosstap_config::Config;
 use crosstap_export::layout;
 use crosstap_sink::{Sink, off_thread};
@@ -17,11 +19,62 @@ const SINK_TIMEOUT: Duration = Duration::from_secs(10);
 /// It is no marker, since it may lie in a bare mount point. Nodes would write there whenever the mount is away.
 const SEEN_BY_INIT: &str = ".crosstap.init";
 
-/// Begins the name of a file beside the sink, which says that the founder took a directory that `init` had not seen.
-/// One that `init` has seen is then the mount point under it.
-const TOOK_ANOTHER: &str = ".mounted";
+/// `admin found` repeats its order while it runs. One that it has given up must not found a cluster days later.
+const ORDER_LASTS: Duration = Duration::from_secs(2);
 
-#[derive(Clone)]
+pub struct Founder {
+    /// Where the configuration is, and the ticket if `init` was run there.
+    config_dir: PathBuf,
+    sink: NewSink,
+    ordered_at: Mutex<Option<Instant>>,
+}
+
+impl Founder {
+    pub fn new(config_dir: &Path, sink: NewSink) -> Founder {
+        Founder { config_dir: config_dir.into(), sink, ordered_at: Mutex::default() }
+    }
+
+    /// Takes the order of `admin found`.
+    pub fn order(&self) {
+        *self.ordered_at.lock().unwrap() = Some(Instant::now());
+    }
+
+    /// Marks the sink and uses the ticket up, for a cluster that is about to be founded. Or it says why none may be.
+    pub async fn prepare(self: Arc<Self>) -> Result<(), String> {
+        let is_ordered = self.ordered_at.lock().unwrap().is_some_and(|at| at.elapsed() < ORDER_LASTS);
+        let advice = "If this is a new cluster, run `crosstap admin found`";
+        let prepare = async {
+            let sink = self.sink.open().await?;
+            check_unused(&sink).await?;
+            let is_allowed = is_ordered || crosstap_config::has_ticket(&self.config_dir);
+            ensure!(
+                is_allowed,
+                "it takes the operator's word. {advice}. If not, start a node that has its data"
+            );
+            self.sink.mark(&sink).await
+        };
+        let prepared = tokio::time::timeout(SINK_TIMEOUT, prepare).await;
+        let prepared = prepared.with_context(|| format!("the sink {} does not answer", self.sink.address));
+        let used = prepared.flatten().and_then(|()| match crosstap_config::remove_ticket(&self.config_dir) {
+            Err(error) if !is_ordered => bail!("its ticket cannot be used up ({error}). {advice}"),
+            _ => Ok(()),
+        });
+        used.map_err(|error| format!("no cluster was found, and none can be founded: {error:#}"))
+    }
+}
+
+async fn check_unused(sink: &Sink) -> anyhow::Result<()> {
+    ensure!(
+        sink.entries(layout::NODES).await?.files.is_empty(),
+        "a cluster has used the sink {}. If it still runs, give this node its present configuration. If it is gone \
+         for good, remove {}, which holds no records, and run `crosstap admin found`",
+        sink.address(),
+        sink.location(layout::NODES)
+    );
+    Ok(())
+}
+
+/// A sink that a cluster is about to be founded in, or moved to.
 pub struct NewSink {
     pub address: String,
     pub marker: String,
@@ -29,61 +82,40 @@ pub struct NewSink {
 }
 
 impl NewSink {
-    /// Marks the sink for a cluster that is about to be founded, or says why none may be.
-    pub async fn prepare(self) -> Result<(), String> {
-        let prepared = tokio::time::timeout(SINK_TIMEOUT, self.check_and_mark()).await;
-        let prepared =
-            prepared.with_context(|| format!("the sink {} does not answer", self.address)).flatten();
-        prepared.map_err(|error| format!("no cluster was found, and none can be founded: {error:#}"))
-    }
-
-    async fn check_and_mark(&self) -> anyhow::Result<()> {
-        let NewSink { address, marker, data_dir } = self.clone();
-        let mut receipt = None;
+    /// Creates its directory if need be, but refuses one that may be a bare mount point.
+    pub async fn open(&self) -> anyhow::Result<Sink> {
+        let (address, marker) = (self.address.clone(), &self.marker);
         if Sink::open_marked(&address, None)?.is_directory() {
-            let path = std::path::absolute(&address)?;
-            let beside = path.with_file_name(format!("{TOOK_ANOTHER}{marker}"));
+            let (path, data_dir) = (std::path::absolute(&address)?, self.data_dir.clone());
             let fstab = || fs::read_to_string("/etc/fstab").unwrap_or_default();
-            let look = off_thread(move || {
-                let is_bare = may_be_unmounted(&path, &data_dir, &fstab(), beside.exists())?;
-                io::Result::Ok((
-                    is_bare,
-                    (path.exists() && !path.join(SEEN_BY_INIT).exists()).then_some(beside),
-                ))
-            });
-            let is_bare;
-            (is_bare, receipt) = look.await.with_context(|| format!("cannot look at the sink {address}"))?;
+            let is_bare = off_thread(move || may_be_unmounted(&path, &data_dir, &fstab())).await;
             ensure!(
-                !is_bare,
+                !is_bare.with_context(|| format!("cannot look at the sink {address}"))?,
                 "the sink {address} may be unmounted; mount it, or if it is on this disk, create the empty file \
                  {address}/{marker}"
             );
         }
-        let sink = off_thread(move || Sink::open(&address)).await?;
-        ensure!(
-            sink.entries(layout::NODES).await?.files.is_empty(),
-            "a cluster has used the sink {}. If it still runs, give this node its present configuration. If it is \
-             gone for good, remove {}, which holds no records",
-            sink.address(),
-            sink.location(layout::NODES)
-        );
+        Ok(off_thread(move || Sink::open(&address)).await?)
+    }
+
+    pub async fn mark(&self, sink: &Sink) -> anyhow::Result<()> {
         // One that is there may be another user's, which this one cannot replace.
-        if sink.is_directory() && sink.get(&marker).await.is_err() {
-            sink.put(&marker, Default::default()).await?;
+        if sink.is_directory() && sink.get(&self.marker).await.is_err() {
+            sink.put(&self.marker, Default::default()).await?;
+        }
+        if sink.is_directory() {
             _ = sink.delete(SEEN_BY_INIT).await;
-            // The directory above is often not this user's to write.
-            _ = off_thread(move || receipt.map(|path| fs::File::create(path)?.sync_all())).await;
         }
         Ok(())
     }
 }
 
-/// Leaves [`SEEN_BY_INIT`] in a new configuration's sink, if that is a directory that exists here. The founder would
+/// Leaves [`SEEN_BY_INIT`] in a configuration's new sink, if that is a directory that exists here. The founder would
 /// take an empty one for a bare mount point.
 pub fn mark_existing_sink(dir: &Path, config: &Config) -> anyhow::Result<()> {
     let sink = dir.join(&config.sink);
     if !note_within(&sink, SINK_TIMEOUT)? {
-        tracing::warn!("the sink {} does not answer; no cluster is founded until it does", sink.display());
+        tracing::warn!("the sink {} does not answer, and nodes wait until it does", sink.display());
     }
     Ok(())
 }
@@ -108,8 +140,8 @@ fn is_listed(sink: &Path, fstab: &str) -> io::Result<bool> {
 }
 
 /// Whether the last directory that exists on the way to `sink` is empty, on one of this host's own file systems.
-/// One that `init` has seen passes, unless `fstab` lists it or a founder [took another](TOOK_ANOTHER).
-fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str, took_another: bool) -> io::Result<bool> {
+/// One that `init` has seen passes, unless `fstab` lists it.
+fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str) -> io::Result<bool> {
     let last = sink.ancestors().find(|path| path.exists()).unwrap_or(sink);
     let device = |path: &Path| path.metadata().map(|metadata| metadata.dev());
     let own = device(last)?;
@@ -119,7 +151,7 @@ fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str, took_another: boo
         return Ok(false);
     }
     if names == [SEEN_BY_INIT] {
-        return Ok(took_another || is_listed(last, fstab)?);
+        return is_listed(last, fstab);
     }
     Ok(names.is_empty() && [device(Path::new("/"))?, device(data_dir)?].contains(&own))
 }
@@ -141,7 +173,7 @@ mod tests {
         let sink = seen_by_init(dir.path());
         let waits = |fstab: &str| {
             let fstab = fstab.replace("SINK", &format!(r"{}/the\040sink/", dir.path().display()));
-            may_be_unmounted(&sink, dir.path(), &fstab, false).unwrap()
+            may_be_unmounted(&sink, dir.path(), &fstab).unwrap()
         };
         assert!(!waits("/dev/sda1 / ext4 defaults 0 1\n #nas:/records SINK nfs defaults\n"));
         assert!(waits("\nnas:/records\tSINK nfs defaults 0 0\n"));
@@ -158,60 +190,60 @@ mod tests {
         assert!(!files.any(is_marker), "a bare mount point was marked");
     }
 
+    /// A process of the founder, whose configuration lies beside `sink`.
+    fn founder(sink: &Path) -> Arc<Founder> {
+        let (address, marker) = (sink.to_str().unwrap().into(), format!("{}1", layout::MARKER_PREFIX));
+        let dir = sink.parent().unwrap();
+        Founder::new(dir, NewSink { address, marker, data_dir: dir.into() }).into()
+    }
+
+    fn init() -> (tempfile::TempDir, PathBuf) {
+        let dir = tempfile::tempdir().unwrap();
+        fs::write(dir.path().join(crosstap_config::TICKET_FILE), "").unwrap();
+        let sink = seen_by_init(dir.path());
+        (dir, sink)
+    }
+
     /// Renaming stands for mounting.
     #[tokio::test]
     async fn a_mount_point_that_init_saw_bare_is_no_sink_once_the_mounted_one_has_been() {
-        let dir = tempfile::tempdir().unwrap();
-        let (sink, hidden) = (seen_by_init(dir.path()), dir.path().join("hidden"));
-        let new = NewSink {
-            address: sink.to_str().unwrap().into(),
-            marker: format!("{}1", layout::MARKER_PREFIX),
-            data_dir: dir.path().into(),
-        };
+        let (dir, sink) = init();
+        let hidden = dir.path().join("hidden");
         fs::rename(&sink, &hidden).unwrap();
         fs::create_dir_all(sink.join("lost+found")).unwrap();
-        new.check_and_mark().await.unwrap();
+        founder(&sink).prepare().await.unwrap();
         fs::remove_dir_all(&sink).unwrap();
         fs::rename(&hidden, &sink).unwrap();
-        assert!(new.check_and_mark().await.is_err(), "a second cluster was founded under the mount point");
+        assert!(
+            founder(&sink).prepare().await.is_err(),
+            "a second cluster was founded under the mount point"
+        );
+        assert_eq!(sink.read_dir().unwrap().count(), 1, "the mount point was marked");
     }
 
-    /// An open bug: see journal/bugs/l6-*.md.
     #[tokio::test]
-    #[should_panic(expected = "a second cluster was founded under the mount point")]
-    async fn nor_is_a_bare_mount_point_beside_which_nothing_can_be_written() {
-        let dir = tempfile::tempdir().unwrap();
-        let (sink, hidden) = (seen_by_init(dir.path()), dir.path().join("hidden"));
-        let new = new_sink(&sink);
-        // This stops root as well.
-        let beside = sink.with_file_name(format!("{TOOK_ANOTHER}{}", new.marker));
-        std::os::unix::fs::symlink("no/where", beside).unwrap();
-        fs::rename(&sink, &hidden).unwrap();
-        fs::create_dir_all(sink.join("lost+found")).unwrap();
-        new.check_and_mark().await.unwrap();
-        fs::remove_dir_all(&sink).unwrap();
-        fs::rename(&hidden, &sink).unwrap();
-        assert!(new.check_and_mark().await.is_err(), "a second cluster was founded under the mount point");
-    }
-
-    /// An open bug: see journal/bugs/second-cluster-after-marks-expire.md.
-    #[tokio::test]
-    #[should_panic(expected = "a second cluster was founded on the sink")]
     async fn no_cluster_is_founded_where_the_marks_of_one_that_is_off_have_expired() {
-        let dir = tempfile::tempdir().unwrap();
-        let sink = seen_by_init(dir.path());
-        let (new, mark) = (new_sink(&sink), sink.join(crate::marker::mark_path("n1")));
-        new.check_and_mark().await.unwrap();
+        let (_dir, sink) = init();
+        founder(&sink).prepare().await.unwrap();
         fs::create_dir(sink.join(layout::NODES)).unwrap();
-        fs::write(mark, "start 1").unwrap();
-        new.check_and_mark().await.unwrap_err();
+        fs::write(sink.join(crate::marker::mark_path("n1")), "start 1").unwrap();
+        let ordered = founder(&sink);
+        ordered.order();
+        assert!(ordered.prepare().await.unwrap_err().contains("a cluster has used the sink"));
         fs::remove_dir_all(sink.join(layout::NODES)).unwrap();
-        assert!(new.check_and_mark().await.is_err(), "a second cluster was founded on the sink");
+        assert!(founder(&sink).prepare().await.unwrap_err().contains("`crosstap admin found`"));
     }
 
-    fn new_sink(sink: &Path) -> NewSink {
-        let (address, marker) = (sink.to_str().unwrap().into(), format!("{}1", layout::MARKER_PREFIX));
-        NewSink { address, marker, data_dir: sink.parent().unwrap().into() }
+    #[tokio::test]
+    async fn a_ticket_that_cannot_be_removed_founds_nothing_and_nor_does_an_old_order() {
+        let dir = tempfile::tempdir().unwrap();
+        // This stops root as well.
+        fs::create_dir(dir.path().join(crosstap_config::TICKET_FILE)).unwrap();
+        let founder = founder(&seen_by_init(dir.path()));
+        *founder.ordered_at.lock().unwrap() = Instant::now().checked_sub(ORDER_LASTS);
+        assert!(founder.clone().prepare().await.unwrap_err().contains("cannot be used up"));
+        founder.order();
+        founder.prepare().await.unwrap();
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! Runs a node: sockets, disks and threads around the cluster logic.
 
 mod admin;
-mod agreement;
 mod copies;
 mod data_dir;
 mod direct_io;
@@ -38,7 +37,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use copies::Peers;
-use crosstap_cluster::node::Node;
+use crosstap_cluster::node::{Input, Node};
+use crosstap_cluster::publish::SinkEvent;
 use crosstap_cluster::settings::Tuning;
 use crosstap_cluster::state::StoredState;
 use crosstap_cluster::worker::Worker;
@@ -49,8 +49,8 @@ use crosstap_net::{Identity, Tls};
 use crosstap_protocol::clock::HostClock;
 use disk::Disk;
 use driver::Driver;
-use founding::NewSink;
 pub use founding::mark_existing_sink;
+use founding::{Founder, NewSink};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use handle::{Event, Handle};
@@ -59,6 +59,7 @@ use replica::Replica;
 use reports::Reporter;
 pub use setup::node_spec;
 use sink::NodeSink;
+pub use sink::plain_address;
 use store::Store;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -74,6 +75,8 @@ pub struct NodeOptions {
     pub workers: Option<NonZeroUsize>,
     /// Vote without waiting for a voter that will never return.
     pub force_vote: bool,
+    /// Take a data directory that shows no owner for this cluster's.
+    pub adopt_data: bool,
 }
 
 /// Runs until `stop` completes or the node is retired. Stopping needs no care, as a crash loses nothing.
@@ -87,7 +90,8 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let _lock = data_dir::lock(data_dir).with_context(in_data_dir)?;
     let tuning = setup::tuning(&options)?;
     crosstap_memory::limit_spare_memory(tuning.memory_bytes).context("cannot watch the memory in use")?;
-    let sink = NodeSink::open(&config.sink, name, credentials.hash_key(), data_dir)?;
+    let (node, events) = Handle::new();
+    let sink = NodeSink::open(&config.sink, name, credentials.hash_key(), data_dir, node.clone())?;
     let address = options.listen.as_ref().unwrap_or(&entry.address);
     // Together, since each look-up of a name can take seconds.
     let metrics_addresses = OptionFuture::from(entry.metrics.as_deref().map(metrics::look_up));
@@ -95,7 +99,6 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
     let metrics_addresses = metrics_addresses.transpose()?;
 
-    let (node, events) = Handle::new();
     let to_node = node.clone();
     let store = Store::open(&data_dir.join("pieces"), setup::reserve_bytes(&options)?, move |input| {
         to_node.input(input)
@@ -104,10 +107,12 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let genesis = setup::genesis(config);
     let marker = crosstap_export::layout::marker_name(&credentials.hash_key());
     let fits = || data_dir::fits_key(data_dir, &store, credentials.hash_key(), &genesis);
-    data_dir::claim(data_dir, &marker, fits).await.with_context(in_data_dir)?;
+    data_dir::claim(data_dir, &marker, options.adopt_data, fits).await.with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
     let replica = Replica(StoredState::from(genesis));
     let new_sink = NewSink { address: config.sink.clone(), marker, data_dir: data_dir.clone() };
+    let founder = Arc::new(Founder::new(&config.dir, new_sink));
+    let to_founder = founder.clone();
     let consensus = Consensus::start(crosstap_consensus::Options {
         dir: data_dir.join("raft"),
         name: name.clone(),
@@ -116,7 +121,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         genesis: replica,
         founding: Founding {
             has_leftovers: data_dir::has_pieces(data_dir).with_context(in_data_dir)?,
-            prepare: Box::new(move || new_sink.clone().prepare().boxed()),
+            prepare: Box::new(move || to_founder.clone().prepare().boxed()),
         },
         marks: Arc::new(seat_marks::SeatMarks::new(sink.clone())?),
         force_vote: options.force_vote,
@@ -129,6 +134,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         consensus: consensus.clone(),
         disk,
         sink: sink.clone(),
+        founder,
         joiner: Arc::default(),
     };
     if let Some(addresses) = metrics_addresses {
@@ -157,13 +163,14 @@ async fn join_and_serve(
     mut events: mpsc::UnboundedReceiver<Event>,
 ) -> anyhow::Result<()> {
     let (name, tls) = (&options.name, services.tls.clone());
-    let mut peers = Peers::new(tls.clone());
     let consensus = services.consensus.clone();
     let no_member = || anyhow::anyhow!("node {name} is not a member, or is retired");
-    let held = tokio::select! {
+    let mut held = tokio::select! {
         held = joining::await_log(name, consensus.readiness(), consensus.state(), &mut events) => held,
         () = consensus.removed() => return Err(no_member()),
     };
+    // A ticket that was copied here has had its use. One that cannot be removed founds nothing either.
+    _ = crosstap_config::remove_ticket(&options.config.dir);
     let cluster = services.consensus.state().borrow().0.current();
     settings::check_file(&options.config, &cluster)?;
     let Some(me) = cluster.node_named(name) else {
@@ -171,15 +178,13 @@ async fn join_and_serve(
         consensus.released().await;
         return Err(no_member());
     };
-    sink.join(&cluster, &mut peers).await?;
+    held.push(Input::Sink(SinkEvent::Configured(plain_address(&options.config.sink))));
 
     let workers = (0..tuning.workers).map(|index| {
         let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
         workers::spawn(index, Worker::new(&cluster, hash_key, budget_bytes), services.node.clone())
     });
-    let state = services.consensus.state();
-    let current = move || state.borrow().0.current();
-    let foreign = tokio::spawn(sink.clone().watch(current, Peers::new(tls.clone()), sink::RENEWAL_INTERVAL));
+    tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
     let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone());
     let mut driver = Driver {
@@ -197,8 +202,10 @@ async fn join_and_serve(
 
         clock: HostClock::new(crosstap_clock::id(), crosstap_clock::now()),
         services,
-        peers,
+        peers: Peers::new(tls.clone()),
+        witnesses: Peers::new(tls.clone()),
         sink,
+        refusal: None,
         reporter: Reporter::new(tls),
         taps: Default::default(),
     };
@@ -206,19 +213,21 @@ async fn join_and_serve(
         driver.node.set_own_address(&entry.address);
     }
     tokio::select! {
-        () = driver.run(held, events) => consensus.released().await,
-        () = consensus.removed() => {}
-        error = foreign => return Err(error?),
-        Err(error) = upkeep => return Err(error.into()),
+            ran = driver.run(held, events) => {
+     ran?;
+     consensus.released().await
     }
+            () = consensus.removed() => {}
+            Err(error) = upkeep => return Err(error.into()),
+        }
     tracing::info!("node {name} is retired");
     Ok(())
 }
 
-/// Starts the upkeep anew after each hang of the sink, which may keep its one thread for good.
+/// Starts the upkeep anew after each move of the sink, and each hang, which may keep its one thread for good.
 async fn keep_up(sink: NodeSink, node: Handle, consensus: Consensus<Replica>) -> std::io::Result<Infallible> {
     loop {
         let _upkeep = upkeep::spawn(sink.clone(), node.clone(), consensus.clone())?;
-        sink.end_of_hang().await;
+        sink.fresh_start().await;
     }
 }

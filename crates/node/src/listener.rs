@@ -13,6 +13,7 @@ use crosstap_net::{Identity, Service, Tls};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::disk::Disk;
+use crate::founding::Founder;
 use crate::handle::Handle;
 use crate::quota::{Limits, Quota};
 use crate::replica::Replica;
@@ -33,6 +34,7 @@ pub struct Services {
     pub consensus: Consensus<Replica>,
     pub disk: Disk,
     pub sink: NodeSink,
+    pub founder: Arc<Founder>,
     pub joiner: Arc<Mutex<Joiner>>,
 }
 
@@ -49,7 +51,7 @@ pub async fn accept(listener: TcpListener, services: Services) {
 }
 
 async fn serve(socket: TcpStream, id: LinkId, services: Services) {
-    let Services { config, tls, node, consensus, disk, sink, joiner } = services;
+    let Services { tls, node, consensus, disk, sink, joiner, .. } = services.clone();
     let address = socket.peer_addr();
     static UNDER_WAY: Quota<IpAddr> = Quota::new(HANDSHAKES);
     let Some(handshake) = address.as_ref().ok().and_then(|address| UNDER_WAY.take(address.ip())) else {
@@ -76,7 +78,7 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
             let is_member = || state.borrow().0.current().node_named(name).is_some();
             copies::serve(name, link, disk, sink, &joiner, is_member).await
         }
-        (Identity::Admin, Service::Admin) => admin::serve(link, &config, &node, &consensus).await,
+        (Identity::Admin, Service::Admin) => admin::serve(link, &services).await,
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
     match served {

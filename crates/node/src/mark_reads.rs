@@ -9,12 +9,8 @@ use std::time::Duration;
 pub struct MarkReads(Arc<Mutex<HashMap<String, u64>>>);
 
 impl MarkReads {
-    pub fn found(&self, node: &str) -> Option<u64> {
+    fn found(&self, node: &str) -> Option<u64> {
         self.0.lock().unwrap().get(node).copied()
-    }
-
-    pub fn forget(&self) {
-        self.0.lock().unwrap().clear();
     }
 
     /// What `read` says within `limit` of whether the sink has the mark. It goes on after that, and what it finds

@@ -1,7 +1,7 @@
 //! The marker by which nodes tell their sink's directory from an empty mount point or another cluster's sink.
 //!
-//! A marker is made only where the sink cannot have been lost: before a cluster is founded (`founding.rs`),
-//! and in the sink of a release that made none.
+//! A marker is made only where the sink cannot have been lost: before a cluster is founded or its sink
+//! is moved (`founding.rs`), and in the sink of a release that made none.
 
 use std::fs;
 use std::io::Write;

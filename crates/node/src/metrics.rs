@@ -74,7 +74,7 @@ impl Source {
             Readiness::CatchingUp => Err("it is catching up with the cluster's log".into()),
             Readiness::Ready => (tokio::time::timeout(STATUS_TIMEOUT, self.node.status()).await.ok())
                 .flatten()
-                .ok_or_else(|| "it is checking the sink, or is stalled".into()),
+                .ok_or_else(|| "it is starting, or is stalled".into()),
         }
     }
 }

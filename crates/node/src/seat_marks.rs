@@ -36,10 +36,14 @@ impl Marks for SeatMarks {
 
     fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>> {
         Box::pin(async move {
-            let (sink, path) = (self.sink.files(), format!("{NODES}/{name}.voter"));
+            let (sink, path) = (&self.sink.files(), voter_path(name));
             bounded(sink, sink.try_put(&path, Default::default(), Duration::ZERO)).await
         })
     }
+}
+
+pub fn voter_path(name: &str) -> String {
+    format!("{NODES}/{name}.voter")
 }
 
 async fn bounded<T>(sink: &Sink, request: impl Future<Output = Result<T, SinkError>>) -> Result<T, String> {

@@ -1,5 +1,7 @@
 //! What an operator asks a node, and what it answers.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ObjectId, ShardId};
@@ -13,6 +15,8 @@ pub enum AdminRequest {
     Change(AdminCommand),
     /// As `Status`, but copies and votes count only if their nodes are heard after the request. It waits for that.
     FreshStatus,
+    /// Lets this node found a cluster within the next seconds, if that falls to it. It is answered as `Status` is.
+    Found,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +70,11 @@ pub enum Admin {
     RetireLostNode(String),
     /// Lets a node have shards, although some live tap has not reached it.
     AdmitNode(String),
+    /// Gives the cluster another sink. All nodes reach it at `address`, but those that are named with their own.
+    MoveSink {
+        address: String,
+        own_addresses: BTreeMap<String, String>,
+    },
 }
 
 /// New values for some of the settings that can change on a running cluster.

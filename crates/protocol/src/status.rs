@@ -46,6 +46,10 @@ pub struct Status {
     /// Why not.
     pub restart_obstacle: Option<String>,
     pub outcomes: Outcomes,
+    /// Where the node that answered reaches the cluster's sink, once the cluster state says so.
+    pub sink: Option<String>,
+    /// Why that node publishes nothing, if it is not for an outage.
+    pub sink_obstacle: Option<String>,
 }
 
 /// The latest values of the settings that `admin set` changes.
@@ -95,6 +99,9 @@ impl Status {
             .then(|| "connections are being evicted for want of memory".into())
             .into_iter()
             .chain(counts)
+            .chain(
+                self.sink_obstacle.iter().map(|why| format!("node {} publishes nothing: {why}", self.node)),
+            )
             .collect()
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_cluster::node::{Input, Node, Output, PackId};
 use crosstap_cluster::object::Object;
+use crosstap_cluster::publish::{SinkEvent, SinkUse};
 use crosstap_cluster::worker::{Job, Outcome, Worker};
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ShardId};
@@ -14,6 +15,7 @@ use rand::Rng;
 
 use crate::disk::{Call, Disk, is_intact};
 use crate::links::{Inbound, Stream};
+use crate::marks::FIRST_SINK;
 use crate::network::Party;
 use crate::sink::Upload;
 use crate::workload::HASH_KEY;
@@ -48,6 +50,7 @@ pub struct Process {
     pub state_due_us: u64,
     pub leader: Option<usize>,
     pub leader_heard_us: u64,
+    pub sink: Option<SinkUse>,
 }
 
 struct Thread {
@@ -188,7 +191,10 @@ impl World<'_> {
             state_due_us: now_us,
             leader: None,
             leader_heard_us: 0,
+            sink: None,
         };
+        let configured = self.places.configured.get(&node).map_or(FIRST_SINK, String::as_str);
+        process.post(now_us, Input::Sink(SinkEvent::Configured(configured.into())));
         process.post(now_us, Input::Voters(NodeId::all().take(self.scenario.voters()).collect()));
         for (&pack, objects) in &host.disk.packs {
             process.post(now_us, Input::Holding { pack, keys: objects.iter().map(Object::key).collect() });
@@ -254,8 +260,10 @@ impl World<'_> {
                 self.schedule(self.network.delay_us(me, Party::Node(call.to.node)), Event::Read(call, key));
             }
             Output::Publish { request, path, bytes, allowance_us, may_be_there } => {
-                self.start_upload(Upload { from, request, path, bytes, may_be_there }, allowance_us)
+                let place = self.place_of(node).expect("it has been told where to publish");
+                self.start_upload(Upload { from, request, place, path, bytes, may_be_there }, allowance_us)
             }
+            Output::Sink(job) => self.check_sink(from, job),
             Output::Scrub { objects } => {
                 let disk = &self.hosts[node].disk;
                 let damaged = objects.into_iter().filter_map(|(pack, object_id)| {

@@ -21,6 +21,7 @@ mod half_working;
 mod host;
 mod lateness;
 mod links;
+mod marks;
 mod network;
 mod operator;
 #[cfg(test)]

@@ -136,7 +136,7 @@ impl World<'_> {
             Command::Commit(commit) | Command::CommitWhole { commit, .. } => {
                 self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))
             }
-            Command::Published { .. } | Command::Copied { .. } => {}
+            Command::PublishedTo { .. } | Command::Copied { .. } => {}
             _ => self.trace(format_args!("{command:?}")),
         }
         self.figures.log_entries += 1;

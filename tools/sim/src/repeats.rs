@@ -31,7 +31,7 @@ impl Repeats {
         let is_rare = match command {
             Command::Commit(_)
             | Command::CommitWhole { .. }
-            | Command::Published { .. }
+            | Command::PublishedTo { .. }
             | Command::Copied { .. } => false,
             Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_give_up(change)),
             _ => true,

@@ -16,6 +16,7 @@ const TIMEOUT_US: u64 = 10 * SECOND;
 pub struct Upload {
     pub from: ProcessId,
     pub request: RequestId,
+    pub place: String,
     pub path: String,
     pub bytes: Bytes,
     pub may_be_there: bool,
@@ -76,9 +77,12 @@ impl World<'_> {
     }
 
     pub fn finish_upload(&mut self, upload: Upload) -> Result<(), Violation> {
-        let Upload { from, request, path, bytes, may_be_there } = upload;
+        let Upload { from, request, place, path, bytes, may_be_there } = upload;
         let arrives = self.reaches_sink(from.node);
-        if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes {
+        if self.raft.cluster.sink.address(&from.node.to_string()) != Some(&place) {
+            self.places.strays += usize::from(arrives);
+        } else if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes
+        {
             return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
         }
         // An upload can succeed without its sender learning of it.
@@ -89,8 +93,9 @@ impl World<'_> {
         Ok(())
     }
 
-    fn reaches_sink(&self, node: usize) -> bool {
-        let cut_off = (0..self.scenario.voters())
+    pub fn reaches_sink(&self, node: usize) -> bool {
+        // The only voter has no other voter to be cut off from, so the other node stands for one.
+        let cut_off = (0..self.scenario.voters().max(2))
             .all(|other| other == node || !self.network.connects(Party::Node(node), Party::Node(other)));
         self.now_us >= self.sink_down_until_us
             && !(cut_off && self.scenario.nodes > 1)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_cluster::node::{Input, LinkId};
@@ -19,6 +20,7 @@ use crate::agent::Agent;
 use crate::disk::Call;
 use crate::gaps::GiveUp;
 use crate::host::{Bug, Host, ProcessId};
+use crate::marks::{FIRST_SINK, Places};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
 use crate::raft::Raft;
@@ -74,10 +76,11 @@ pub struct World<'a> {
     pub give_ups: Vec<GiveUp>,
     /// By tap, when its latest feed was registered.
     pub registered_us: Vec<u64>,
-    /// Each file, with the time at which it first arrived.
+    /// Each file, with the time at which it first arrived. The operator copies them along as soon as the sink is moved.
     pub sink: BTreeMap<String, (Bytes, u64)>,
     pub sink_down_until_us: u64,
     pub sink_link: SinkLink,
+    pub places: Places,
     pub bug: Option<Bug>,
     pub figures: Figures,
 }
@@ -114,6 +117,8 @@ pub enum Event {
     AnswerStore(Call),
     Read(Call, ObjectKey),
     Upload(Upload),
+    /// A node's process ends by itself.
+    Exit(usize),
     Post(ProcessId, Box<Input>),
 }
 
@@ -161,6 +166,7 @@ impl<'a> World<'a> {
             sink: BTreeMap::new(),
             sink_down_until_us: 0,
             sink_link: SinkLink::default(),
+            places: Places::default(),
             bug: None,
             figures: Figures::default(),
         };
@@ -173,6 +179,8 @@ impl<'a> World<'a> {
             nodes.collect(),
             taps.collect(),
         ));
+        let sink = Arc::make_mut(&mut Arc::make_mut(&mut world.raft.cluster).sink);
+        (0..=scenario.nodes).for_each(|node| sink.note_address(sink.id(), &node.to_string(), FIRST_SINK));
         for tap in declared.filter(|&tap| !scenario.has_fault(tap, Kind::TapAbsent)) {
             let start_us = world.rng.random_range(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
             world.schedule(start_us, Event::StartAgent(tap));
@@ -290,6 +298,7 @@ impl<'a> World<'a> {
             Event::AnswerStore(call) => self.answer_store(call),
             Event::Read(call, key) => self.read(call, key),
             Event::Post(to, input) => self.post(to, 0, *input),
+            Event::Exit(node) => self.kill(node),
             Event::Upload(upload) => self.finish_upload(upload)?,
         }
         Ok(())

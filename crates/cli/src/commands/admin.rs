@@ -6,6 +6,7 @@ use anstream::println;
 use anyhow::{Context, bail, ensure};
 use crosstap_config::Config;
 use crosstap_net::AdminClient;
+use crosstap_node::plain_address;
 use crosstap_protocol::admin::{Admin, MaxLag, SettingsChange, TapSpec};
 use crosstap_protocol::status::{Status, TapState};
 
@@ -21,6 +22,8 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Let nodes that have no cluster found a new one, and wait until they have
+    Found,
     /// Add a node as the configuration describes it, or apply a change to its site, address or vote
     AddNode { name: String },
     /// Move a node's shards and copies to the others, and wait until that is done
@@ -67,6 +70,12 @@ enum Action {
         #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_max_lag)]
         max_lag: Option<MaxLag>,
     },
+    /// Publish to the configuration's sink from now on. Copy the old sink's files there afterwards
+    MoveSink {
+        /// A node that reaches the sink at another path. Repeat the option for each
+        #[arg(long, value_name = "NODE=PATH", value_parser = parse_own_path)]
+        at: Vec<(String, String)>,
+    },
     /// Let the shards that a panic has stopped analyse again
     ResumeShards,
     /// Bring the cluster's time back from the future. It exports all open connections and stops every agent
@@ -87,6 +96,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load()?;
     let client = AdminClient::new(&config)?;
     match args.action {
+        Action::Found => {
+            let has_run = client.status_now().await.is_ok();
+            if !has_run {
+                client.found().await?;
+            }
+            // A copy of this directory must not found a second one.
+            _ = crosstap_config::remove_ticket(&config.dir);
+            println!("The cluster {}.", if has_run { "was founded before" } else { "is founded" });
+        }
+        Action::MoveSink { at } => move_sink(&client, &config, at).await?,
         Action::AddNode { name } => {
             let node = config
                 .node(&name)
@@ -148,6 +167,28 @@ fn parse_micros(text: &str) -> anyhow::Result<u64> {
 
 fn parse_max_lag(text: &str) -> anyhow::Result<MaxLag> {
     if text == "file" { Ok(MaxLag::FromFile) } else { parse_micros(text).map(MaxLag::Micros) }
+}
+
+fn parse_own_path(text: &str) -> anyhow::Result<(String, String)> {
+    let (node, path) =
+        text.split_once('=').filter(|(_, path)| path.starts_with('/')).context("expected NODE=/PATH")?;
+    Ok((node.into(), plain_address(path)))
+}
+
+async fn move_sink(client: &AdminClient, config: &Config, at: Vec<(String, String)>) -> anyhow::Result<()> {
+    let (address, before) = (plain_address(&config.sink), client.status().await?.sink);
+    ensure!(at.is_empty() || !address.contains("://"), "--at is for a directory, and the sink is {address}");
+    crosstap_node::mark_existing_sink(&config.dir, config)?;
+    client
+        .change(Admin::MoveSink { address: address.clone(), own_addresses: at.into_iter().collect() })
+        .await?;
+    match before.filter(|before| *before != address) {
+        Some(before) => println!(
+            "The sink is {address}. Copy the files of {before} there now, and put the new sink in every machine's configuration."
+        ),
+        None => println!("The sink is {address}, and every node checks it anew."),
+    }
+    Ok(())
 }
 
 fn tap_spec(config: &Config, name: &str, site: Option<&str>) -> anyhow::Result<TapSpec> {

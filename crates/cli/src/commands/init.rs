@@ -94,7 +94,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crosstap_node::mark_existing_sink(&args.dir, &config)?;
     println!("Wrote {}: {}.", args.dir.join(FILE_NAME).display(), super::check::summary(&config));
     println!("Give each machine that file and, beside it, its own file from credentials/. Keep ca/ private.");
-    println!("The cluster forms once every voter runs `crosstap node`.");
+    println!("Then run `crosstap node` for each node, and `crosstap admin found`.");
+    println!("Nodes that run from this very directory found the cluster by themselves.");
     Ok(())
 }
 

@@ -37,6 +37,12 @@ pub struct Args {
     /// Vote without waiting for a voter that will never return. Only for disaster recovery
     #[arg(long)]
     force_vote: bool,
+    // Takes over a data directory whose owner nothing shows. Off, since another cluster's state would be exported to
+    // this one's sink. Turn it on for the one start that asks for it. The gain was not measured. See
+    // journal/stated-sink.md.
+    /// State that the data directory is this cluster's, if nothing in it shows whose it is
+    #[arg(long)]
+    adopt_data: bool,
     // Leaves no node behind when its parent is killed. Off, since a service's standard input is closed from
     // the start. `up`, `demo`, `bench` and tests turn it on, and hold the pipe. The gain was not measured,
     // and there is no journal entry.
@@ -56,6 +62,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         memory_bytes: args.memory.map(|size| size.0),
         workers: args.workers,
         force_vote: args.force_vote,
+        adopt_data: args.adopt_data,
         config,
     };
     let workers = args.workers.map_or_else(std::thread::available_parallelism, Ok)?;

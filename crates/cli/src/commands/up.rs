@@ -78,7 +78,13 @@ impl Args {
             "the cluster in {dir} has {nodes} nodes; leave out --nodes, or choose another --dir"
         );
         let cluster = LocalCluster::resume(&self.dir, launch)?;
-        let Status { settings, taps: known, .. } = cluster.status()?;
+        let Status { settings, taps: known, sink, .. } = cluster.status()?;
+        // The directory may have been moved. No node can still use the old sink, since all have only just started.
+        let address = crosstap_node::plain_address(&config.sink);
+        if sink.is_some_and(|sink| sink != address) {
+            crosstap_node::mark_existing_sink(&config.dir, &config)?;
+            cluster.change(Admin::MoveSink { address, own_addresses: Default::default() })?;
+        }
         for (name, option, wanted, actual_us) in [
             ("an idle timeout", "--idle-timeout", self.timeouts.idle_timeout, settings.idle_timeout_us),
             ("a resume window", "--resume-window", self.timeouts.resume_window, settings.resume_window_us),

@@ -45,6 +45,9 @@ fn a_lone_node_that_lost_its_disk_founds_anew_only_when_told_and_keeps_the_recor
     await_refusal(&rig.cluster.config_path(), "a cluster has used the sink");
 
     fs::remove_dir_all(rig.sink().join("nodes")).unwrap();
+    await_refusal(&rig.cluster.config_path(), "If this is a new cluster, run `crosstap admin found`");
+    assert!(succeed(&mut rig.command("admin found")).contains("is founded"));
+    assert!(succeed(&mut rig.command("admin found")).contains("was founded before"));
     rig.cluster.wait_for("start", LIMIT, |status| status.ready).unwrap();
     succeed(&mut rig.command(TRAFFIC));
     rig.cluster.wait_until_finished().unwrap();

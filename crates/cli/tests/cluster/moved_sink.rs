@@ -1,14 +1,15 @@
-//! Two of three nodes are restarted on a copy of the sink, while the third runs on.
+//! The cluster is given another sink, with the operator's order or without.
 
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crosstap_config::Config;
+use crosstap_export::Labels;
+use crosstap_testkit::S3Mock;
 use rustix::process::Signal;
 
-use crate::harness::{Job, LIMIT, Rig, succeed};
+use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, read, sightings, succeed};
 use crate::monitoring::await_reply;
 
 const TRAFFIC: &str = "replay --generate demo,taps=2,pps=5k,duration=2s";
@@ -17,8 +18,8 @@ fn await_sink(rig: &Rig, node: usize, up: u8) {
     await_reply(rig, node, "/metrics", &format!("\ncrosstap_node_sink_up {up}"));
 }
 
-fn start(settings: Config) -> Rig {
-    let mut rig = Rig::with_settings(3, &[] as &[&str], settings);
+fn start() -> Rig {
+    let mut rig = Rig::start(3, &[] as &[&str], Duration::from_secs(18));
     let all_serve = rig
         .cluster
         .wait_for("serve", LIMIT, |status| status.ready && status.nodes.iter().all(|node| node.shards > 0));
@@ -27,80 +28,143 @@ fn start(settings: Config) -> Rig {
     rig
 }
 
-/// Returns once n1 and n2 publish to a copy of `sink`.
-fn move_two(rig: &mut Rig, sink: &Path) -> [Job; 2] {
-    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill().unwrap());
-    let (copy, config) = (rig.dir.path().join("copy"), rig.cluster.config_path());
-    succeed(Command::new("cp").arg("-a").arg(sink).arg(&copy));
-    let text = fs::read_to_string(&config).unwrap();
-    let others: Vec<_> = text.lines().filter(|line| !line.starts_with("sink")).collect();
-    fs::write(&config, format!("sink = {copy:?}\n{}", others.join("\n"))).unwrap();
-    // They would wait for a third voter that is paused.
-    let start = |name| format!("node --name {name} --workers 1 --memory 512MiB --force-vote");
-    let moved = ["n1", "n2"].map(|name| Job::start(&mut rig.command(&start(name))));
-    (0..2).for_each(|node| await_sink(rig, node, 1));
-    moved
-}
-
-fn has_records(dir: &Path) -> bool {
-    let mut paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
-    paths.any(|path| path.extension().is_some_and(|ending| ending == "parquet") || has_records(&path))
-}
-
-/// Watches the old sink until n3 says that it is not the others'.
-fn assert_n3_keeps_out(rig: &Rig) {
-    let began = Instant::now();
-    loop {
-        let knows = rig.cluster.nodes[2].output().contains("is not the one that");
-        assert!(!has_records(&rig.sink()), "n3 has published to the old sink");
-        if knows {
-            return;
-        }
-        assert!(began.elapsed() < LIMIT, "n3 does nothing");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-}
-
-#[test]
-fn a_node_publishes_nothing_to_a_sink_that_the_others_left_while_it_was_down() {
-    let mut rig = start(Config { failure_timeout: Duration::from_secs(60), ..Config::default() });
-    let away = rig.dir.path().join("away");
-    fs::rename(rig.sink(), &away).unwrap();
-    await_sink(&rig, 2, 0);
-    let _moved = move_two(&mut rig, &away);
-    // The outage must be a long one.
-    std::thread::sleep(Duration::from_secs(5));
-    fs::rename(&away, rig.sink()).unwrap();
-    succeed(&mut rig.command(TRAFFIC));
-    assert_n3_keeps_out(&rig);
-    await_sink(&rig, 2, 0);
-}
-
-#[test]
-fn a_node_that_returns_before_it_is_fenced_publishes_nothing_to_the_old_sink() {
-    let mut rig = start(Config { failure_timeout: Duration::from_secs(60), ..Config::default() });
-    rig.cluster.nodes[2].signal(Signal::STOP).unwrap();
-    let sink = rig.sink();
-    let _moved = move_two(&mut rig, &sink);
-    rig.cluster.nodes[2].signal(Signal::CONT).unwrap();
-    let _replay = Job::start(&mut rig.command(TRAFFIC));
-    assert_n3_keeps_out(&rig);
-}
-
-/// An open bug: see journal/bugs/sink-moved-while-a-node-is-away.md.
-#[test]
-#[should_panic(expected = "n3 has published to the old sink")]
-fn a_node_that_has_not_heard_of_its_fencing_publishes_nothing_to_the_old_sink() {
-    let mut rig = start(Config::default());
+/// Takes the sink away, and leaves files in the outbox. Returns where the sink is.
+fn fill_outbox(rig: &mut Rig) -> PathBuf {
     let away = rig.dir.path().join("away");
     fs::rename(rig.sink(), &away).unwrap();
     succeed(&mut rig.command(TRAFFIC));
     rig.cluster.wait_for("hold records", LIMIT, |status| status.outbox_files >= 6).unwrap();
+    away
+}
+
+fn configure(rig: &Rig, sink: impl AsRef<Path>) {
+    let (config, sink) = (rig.cluster.config_path(), sink.as_ref());
+    let text = fs::read_to_string(&config).unwrap();
+    let others: Vec<_> = text.lines().filter(|line| !line.starts_with("sink")).collect();
+    fs::write(&config, format!("sink = {sink:?}\n{}", others.join("\n"))).unwrap();
+}
+
+fn restart(rig: &mut Rig, nodes: std::ops::Range<usize>) {
+    rig.cluster.nodes[nodes.clone()].iter_mut().for_each(|node| node.kill().unwrap());
+    rig.cluster.nodes[nodes].iter_mut().for_each(|node| node.start().unwrap());
+}
+
+#[track_caller]
+fn assert_all_packets_reach(rig: &mut Rig, sink: &Path) {
+    let packets = rig.cluster.wait_until_finished().unwrap().totals.packets;
+    assert!(packets > 0 && sightings(&read(sink, &mut Labels::default())) == packets);
+}
+
+#[test]
+fn a_node_that_has_not_heard_of_its_fencing_or_of_a_move_loses_no_file_to_the_old_sink() {
+    let mut rig = start();
+    let (away, new) = (fill_outbox(&mut rig), rig.dir.path().join("new"));
     rig.cluster.nodes[2].signal(Signal::STOP).unwrap();
-    let moved = move_two(&mut rig, &away);
     rig.cluster.wait_for("fence n3", LIMIT, |status| status.ready && status.nodes[2].shards == 0).unwrap();
-    drop(moved);
-    fs::rename(&away, rig.sink()).unwrap();
+    configure(&rig, &new);
+    fs::create_dir(&new).unwrap();
+    succeed(&mut rig.command("admin move-sink"));
+    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill().unwrap());
+    fs::rename(away, rig.sink()).unwrap();
     rig.cluster.nodes[2].signal(Signal::CONT).unwrap();
-    assert_n3_keeps_out(&rig);
+    await_sink(&rig, 2, 1);
+    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.start().unwrap());
+    assert_all_packets_reach(&mut rig, &new);
+    assert!(new.join("nodes/n3.voter").exists());
+}
+
+#[test]
+fn a_sink_that_only_some_nodes_have_left_stays_the_clusters_until_it_is_moved() {
+    let mut rig = start();
+    let (away, old, copy) = (fill_outbox(&mut rig), rig.sink(), rig.dir.path().join("copy"));
+    succeed(Command::new("cp").arg("-a").args([&away, &copy]));
+    configure(&rig, &copy);
+    restart(&mut rig, 0..1);
+    await_reply(&rig, 0, "/health", "run `crosstap admin move-sink`");
+    fs::rename(away, &old).unwrap();
+    assert_all_packets_reach(&mut rig, &old);
+    assert!(!copy.join("connections").exists());
+
+    rig.cluster.nodes[0].kill().unwrap();
+    fail_with(
+        &mut rig.command("node --name n1 --workers 1 --memory 512MiB"),
+        "run `crosstap admin move-sink`",
+    );
+    succeed(&mut rig.command("admin move-sink"));
+    // Its file is out of date now.
+    configure(&rig, &old);
+    rig.cluster.nodes[0].start().unwrap();
+    await_sink(&rig, 0, 1);
+    succeed(&mut rig.command(TRAFFIC));
+    rig.cluster.wait_until_finished().unwrap();
+    succeed(Command::new("cp").arg("-a").args([old.join("connections"), old.join("summaries")]).arg(&copy));
+    assert_all_packets_reach(&mut rig, &copy);
+    succeed(crosstap("report loss").arg(&copy));
+}
+
+#[test]
+fn nodes_that_all_start_with_another_sink_wait_for_the_move_and_may_reach_it_at_their_own_paths() {
+    let mut rig = start();
+    let (away, link) = (fill_outbox(&mut rig), rig.dir.path().join("link"));
+    configure(&rig, &away);
+    restart(&mut rig, 0..3);
+    rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
+    assert!(succeed(&mut rig.command("status")).contains("run `crosstap admin move-sink`"));
+    assert!(!away.join("connections").exists());
+
+    std::os::unix::fs::symlink(&away, &link).unwrap();
+    fail_with(&mut rig.command("admin move-sink --at n4=/mnt"), "there is no node n4");
+    succeed(rig.command("admin move-sink").arg(format!("--at=n3={}", link.display())));
+    assert_all_packets_reach(&mut rig, &away);
+}
+
+#[test]
+fn the_sink_is_not_moved_to_where_the_leader_cannot_write() {
+    let rig = Rig::start(1, &[] as &[&str], Duration::from_secs(18));
+    configure(&rig, rig.cluster.config_path().join("under a file"));
+    fail_with(&mut rig.command("admin move-sink"), "the sink was not moved");
+    await_sink(&rig, 0, 1);
+}
+
+#[test]
+fn a_running_node_moves_from_a_directory_to_s3() {
+    let (mut rig, mock) = (Rig::start(1, &[] as &[&str], Duration::from_secs(18)), S3Mock::start());
+    rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
+    let _node = Job::start(
+        rig.command("node --name n1 --workers 1 --memory 512MiB").env_clear().envs(mock.settings()),
+    );
+    await_sink(&rig, 0, 1);
+    configure(&rig, format!("{}/moved", S3Mock::SINK));
+    assert!(succeed(&mut rig.command("admin move-sink")).contains("Copy the files of"));
+    succeed(&mut rig.command(TRAFFIC));
+    rig.cluster.wait_until_finished().unwrap();
+    let began = Instant::now();
+    while ![".parquet", ".health.summary"].iter().all(|end| mock.keys().iter().any(|key| key.ends_with(end)))
+    {
+        assert!(began.elapsed() < LIMIT, "{:?}", mock.keys());
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert!(!rig.sink().join("connections").exists());
+}
+
+#[test]
+fn up_resumes_a_cluster_whose_directory_was_moved() {
+    let dir = tempfile::tempdir().unwrap();
+    let up = |name: &str| {
+        let mut up = Job::start(crosstap("up --nodes 1 --memory 256MiB --dir").arg(name).current_dir(&dir));
+        let began = Instant::now();
+        while !up.has_printed("The web console is at") {
+            assert!(up.is_running() && began.elapsed() < LIMIT, "{}", up.process.output());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        up
+    };
+    let mut first = up("first");
+    succeed(crosstap(TRAFFIC).args(["--config", "first"]).current_dir(&dir));
+    first.terminate();
+    first.succeeds();
+    fs::rename(dir.path().join("first"), dir.path().join("second")).unwrap();
+    let _second = up("second");
+    let status = || succeed(crosstap("status --json --config second/../second").current_dir(&dir));
+    assert!(status().contains("/second/records\"") && !status().contains("publishes nothing"));
 }

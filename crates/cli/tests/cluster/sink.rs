@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 use crosstap_export::Labels;
 use crosstap_protocol::status::Status;
 use crosstap_testkit::{S3Fault, S3Mock};
-use rustix::process::Signal;
 
 use crate::harness::{Job, LIMIT, Rig, block_on, crosstap, fail_with, open, read, sightings, succeed};
 use crate::monitoring::await_reply;
@@ -70,6 +69,14 @@ fn on_s3<'a>(command: &'a mut Command, mock: &S3Mock) -> &'a mut Command {
     command.env_clear().envs(mock.settings())
 }
 
+/// The files of three nodes that do not run, and have empty disks.
+fn unfounded() -> Rig {
+    let mut rig = Rig::start(3, &[] as &[&str], Duration::from_secs(18));
+    rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
+    fs::remove_dir_all(rig.cluster.config.dir.join("data")).unwrap();
+    rig
+}
+
 /// Starts one of the rig's nodes, with a prefix in the mock as its sink.
 fn start_on_s3(rig: &Rig, mock: &S3Mock, name: &str, prefix: &str) -> Job {
     let text = fs::read_to_string(rig.cluster.config_path()).unwrap();
@@ -84,11 +91,12 @@ fn start_on_s3(rig: &Rig, mock: &S3Mock, name: &str, prefix: &str) -> Job {
 
 #[test]
 fn a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix() {
-    let (mut rig, mock) = (Rig::start(3, &[] as &[&str], Duration::from_secs(18)), S3Mock::start());
-    rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
-    mock.set_faults(|_, _| Some(S3Fault::Status(503)));
+    let (mut rig, mock) = (unfounded(), S3Mock::start());
+    // The founder can still look for an earlier cluster's marks.
+    mock.set_faults(|method, _| (method == "PUT").then_some(S3Fault::Status(503)));
     let start = |(name, prefix)| start_on_s3(&rig, &mock, name, prefix);
     let [_n1, _n2, n3] = [("n1", "right"), ("n2", "right"), ("n3", "wrong")].map(start);
+    succeed(&mut rig.command("admin found"));
     let began = Instant::now();
     while !n3.has_printed("records wait in the outbox") {
         assert!(began.elapsed() < LIMIT, "{}", n3.process.output());
@@ -103,39 +111,7 @@ fn a_node_that_starts_in_an_outage_publishes_nothing_under_its_wrong_prefix() {
     let (right, wrong): (Vec<_>, Vec<_>) = mock.keys().into_iter().partition(|key| key.starts_with("right/"));
     assert!(right.iter().any(|key| key.ends_with(".parquet")));
     assert!(wrong.iter().all(|key| key == "wrong/nodes/n3.mark"), "{wrong:?}");
-    assert!(n3.fails().contains("is not the one that"));
-}
-
-#[test]
-fn a_node_that_was_away_while_the_sink_was_moved_exits_when_it_returns() {
-    let mut rig = Rig::start(3, &[] as &[&str], Duration::from_secs(18));
-    let await_sink = |rig: &Rig, node| _ = await_reply(rig, node, "/metrics", "\ncrosstap_node_sink_up 1");
-    let pause_n3 = |rig: &mut Rig| {
-        rig.cluster.wait_for("use n3", LIMIT, |status| status.ready && status.nodes[2].shards > 0).unwrap();
-        (0..3).for_each(|node| await_sink(rig, node));
-        rig.cluster.nodes[2].signal(Signal::STOP).unwrap();
-        rig.cluster
-            .wait_for("fence n3", LIMIT, |status| status.ready && status.nodes[2].shards == 0)
-            .unwrap();
-    };
-    pause_n3(&mut rig);
-    rig.cluster.nodes[2].signal(Signal::CONT).unwrap();
-    pause_n3(&mut rig);
-
-    rig.cluster.nodes[..2].iter_mut().for_each(|node| node.kill().unwrap());
-    let (copy, config) = (rig.dir.path().join("copy"), rig.cluster.config_path());
-    succeed(Command::new("cp").arg("-a").arg(rig.sink()).arg(&copy));
-    let text = fs::read_to_string(&config).unwrap();
-    let others: Vec<_> = text.lines().filter(|line| !line.starts_with("sink")).collect();
-    fs::write(&config, format!("sink = {copy:?}\n{}", others.join("\n"))).unwrap();
-    // They would wait for the third voter.
-    let start = |name| format!("node --name {name} --workers 1 --memory 512MiB --force-vote");
-    let _moved = ["n1", "n2"].map(|name| Job::start(&mut rig.command(&start(name))));
-    (0..2).for_each(|node| await_sink(&rig, node));
-    let n3 = &mut rig.cluster.nodes[2];
-    n3.signal(Signal::CONT).unwrap();
-    assert!(n3.wait(LIMIT).unwrap().is_some_and(|status| !status.success()));
-    assert!(n3.output().contains("is not the one that"));
+    await_reply(&rig, 2, "/health", "is not the one that");
 }
 
 #[test]
@@ -173,12 +149,12 @@ fn an_empty_folder_is_no_sink_but_an_analysis_of_nothing_is() {
 
 #[test]
 fn nodes_confirm_a_slow_sink_and_publish_there() {
-    let (mut rig, mock) = (Rig::start(3, &[] as &[&str], Duration::from_secs(18)), S3Mock::start());
-    rig.cluster.nodes.drain(..).for_each(|mut node| node.kill().unwrap());
+    let (mut rig, mock) = (unfounded(), S3Mock::start());
     mock.set_faults(|method, key| {
         (method == "GET" && key.ends_with(".mark")).then_some(S3Fault::Slow(Duration::from_millis(2500)))
     });
     let _nodes = ["n1", "n2", "n3"].map(|name| start_on_s3(&rig, &mock, name, "slow"));
+    succeed(&mut rig.command("admin found"));
     rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
     succeed(&mut rig.command("replay --generate demo,taps=2,pps=1k,duration=2s"));
     rig.cluster.wait_until_finished().unwrap();

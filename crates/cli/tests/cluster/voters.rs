@@ -99,7 +99,7 @@ fn a_cluster_of_one_goes_on_while_an_added_voter_has_yet_to_start() {
 }
 
 #[test]
-fn an_added_voter_that_refuses_to_start_gets_no_vote_until_it_is_mended() {
+fn an_added_voter_with_a_wrong_sink_gets_no_vote_until_it_is_mended() {
     let mut rig = start(1);
     assert_exports(&mut rig, 0);
     let (port, path) = (crosstap_local::reserve_port().unwrap(), rig.cluster.config_path());
@@ -115,9 +115,16 @@ fn an_added_voter_that_refuses_to_start_gets_no_vote_until_it_is_mended() {
     let others: Vec<_> = text.lines().filter(|line| !line.starts_with("sink")).collect();
     std::fs::write(&path, format!("sink = {bare:?}\n{}", others.join("\n"))).unwrap();
     let start_n2 = "node --name n2 --workers 1 --memory 512MiB";
-    fail_with(&mut rig.command(start_n2), "is not the one that");
+    let (wrong, began) = (Job::start(&mut rig.command(start_n2)), Instant::now());
+    while !wrong.has_printed("is not the one that") {
+        assert!(began.elapsed() < LIMIT, "{}", wrong.process.output());
+        std::thread::sleep(Duration::from_millis(100));
+    }
     std::fs::write(&path, text).unwrap();
     assert_exports(&mut rig, 1);
+    assert!(!wrong.has_printed("node n2 is up"));
+    drop(wrong);
+    assert_exports(&mut rig, 2);
 
     let _n2 = Job::start(&mut rig.command(start_n2));
     wait(&mut rig, "give it its vote", |status| {

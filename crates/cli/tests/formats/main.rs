@@ -208,7 +208,13 @@ fn start_over_leftovers(own: &str, other: &str, has_stored: bool) -> Result<(), 
     for path in packs(&Path::new(SAMPLES).join(other).join("cluster/data/n1/pieces")) {
         std::fs::copy(&path, pieces.join(path.file_name().unwrap())).unwrap();
     }
-    let mut node = Job::start(&mut samples.command("node --name n1 --memory 256MiB --workers 2"));
+    let mut node = samples.command("node --name n1 --memory 256MiB --workers 2");
+    // Without pieces of its own, nothing shows whose the directory is.
+    if !has_stored {
+        fail_with(&mut node, "--adopt-data");
+        node.arg("--adopt-data");
+    }
+    let mut node = Job::start(&mut node);
     let began = Instant::now();
     while !node.has_printed("is listening on") {
         if !node.is_running() || began.elapsed() > LIMIT {

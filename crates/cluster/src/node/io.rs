@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::object::Object;
+use crate::publish::{SinkEvent, SinkJob};
 use crate::state::{ClusterState, Command};
 use crate::worker::{Done, Job, LargeStep};
 use crosstap_protocol::clock::ClockSample;
@@ -93,6 +94,7 @@ pub enum Input {
         /// For how long the sink has had the file from an earlier upload, if that is known.
         held_us: u64,
     },
+    Sink(SinkEvent),
 }
 
 pub enum Output {
@@ -129,6 +131,8 @@ pub enum Output {
         key: ObjectKey,
         len: u64,
     },
+    Sink(SinkJob),
+    /// Upload a file to the sink of the last [`SinkJob::Use`].
     Publish {
         request: RequestId,
         path: String,

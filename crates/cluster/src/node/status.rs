@@ -161,6 +161,8 @@ impl Node {
             unfetched_shards: unfetched_shards.count(),
             may_restart: restart_obstacle.is_none(),
             restart_obstacle,
+            sink: cluster.sink.address(&cluster.member(self.cx.me).spec.name).map(String::from),
+            sink_obstacle: self.sink.obstacle().map(String::from),
         }
     }
 

@@ -12,7 +12,7 @@ use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, SECOND};
 use super::*;
 use crate::budget::tests::cluster_with_chain;
 use crate::object::Object;
-use crate::state::{Deadline, ObjectRef, OutboxFile};
+use crate::state::{Deadline, ObjectRef, OutboxFile, SinkId};
 use crate::worker::{Dates, Job};
 
 /// The wall clock when the node starts.
@@ -102,6 +102,7 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     Arc::make_mut(&mut cluster.members[0]).up = true;
     let mut node = start(cluster);
     node.outbox.sync(&node.cx);
+    node.outbox.use_sink(SteadyTime::ZERO, Some(SinkId::FIRST));
     node.poll_outbox();
     node.outbox.handle_fetched(&mut node.cx, object);
     let request = outputs(&mut node).find_map(|output| match output {
@@ -111,7 +112,7 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     node.handle(SteadyTime::ZERO, Input::Published { request: request.unwrap(), durable: true, held_us: 0 });
     let is_reported = |node: &mut Node| {
         node.poll_outbox();
-        outputs(node).any(|output| matches!(output, Output::Propose(Command::Published { .. })))
+        outputs(node).any(|output| matches!(output, Output::Propose(Command::PublishedTo { .. })))
     };
     assert!(!is_reported(&mut node));
     vote(&mut node, 0);

@@ -67,6 +67,10 @@ impl ClusterState {
             Admin::RetireTap(name) | Admin::RetireTapAt { name, .. } => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
+            Admin::MoveSink { own_addresses, .. } => {
+                let unknown = own_addresses.keys().find(|name| self.node_named(name).is_none());
+                unknown.map(|name| format!("there is no node {name}"))
+            }
             Admin::ResumeShards | Admin::Set(_) => None,
             Admin::ResetTime(_) | Admin::ResetTimeV2(_) if !self.is_finished() => {
                 Some("a tap is still declared, or records have yet to reach the sink".into())
@@ -130,6 +134,13 @@ impl ClusterState {
                 self.reset_time(specs)
             }
             Admin::ResetTimeV2(specs) => self.reset_time(specs),
+            Admin::MoveSink { address, own_addresses } => {
+                let names = self.nodes().map(|(_, member)| &member.spec.name);
+                let addresses =
+                    names.map(|name| (name.clone(), own_addresses.get(name).unwrap_or(address).clone()));
+                let addresses = addresses.collect();
+                Arc::make_mut(&mut self.sink).move_to(addresses)
+            }
             Admin::Set(change) => self.change_settings(*change),
             Admin::Abandon { shards, files } => {
                 for &(shard, assigned_version) in shards {

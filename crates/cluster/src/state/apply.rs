@@ -21,12 +21,17 @@ impl ClusterState {
             Command::Boot { node, epoch, nonce } => self.boot(*node, *epoch, *nonce),
             Command::Commit(commit) => self.commit(commit, &BTreeSet::new()),
             Command::CommitWhole { commit, whole } => self.commit(commit, whole),
-            Command::Published { file, delay_us, late_records } => {
-                if self.member_mut(file.commit.node).outbox.remove(file).is_some() {
-                    let (worst_delay_us, late_records) = (*delay_us, *late_records);
-                    self.totals.add(&Totals { worst_delay_us, late_records, ..Totals::default() });
-                }
+            &Command::Published { file, delay_us, late_records } => {
+                self.strike_off(SinkId::FIRST, file, delay_us, late_records)
             }
+            &Command::PublishedTo { sink, file, delay_us, late_records } => {
+                self.strike_off(sink, file, delay_us, late_records)
+            }
+            Command::SinkAddress { sink, node, address } => Arc::make_mut(&mut self.sink).note_address(
+                *sink,
+                &self.members[node.index()].spec.name,
+                address,
+            ),
             Command::Copied { holder, object_ids } => {
                 object_ids.iter().for_each(|&id| self.add_holder(id, *holder))
             }
@@ -169,6 +174,12 @@ impl ClusterState {
                     && self.shard(part.shard).assigned_version == part.assigned_version
                     && part.delta.position_us <= limit_us
             })
+    }
+
+    fn strike_off(&mut self, sink: SinkId, file: ObjectId, worst_delay_us: u64, late_records: u64) {
+        if sink == self.sink.id() && self.member_mut(file.commit.node).outbox.remove(&file).is_some() {
+            self.totals.add(&Totals { worst_delay_us, late_records, ..Totals::default() });
+        }
     }
 
     fn add_holder(&mut self, id: ObjectId, holder: NodeId) {

@@ -7,7 +7,7 @@ use crosstap_protocol::messages::FeedEnd;
 use crosstap_slice::CaptureSpan;
 use serde::{Deserialize, Serialize};
 
-use super::{Delta, OutboxFile, ShardFailure};
+use super::{Delta, OutboxFile, ShardFailure, SinkId};
 use crosstap_protocol::admin::AdminCommand;
 use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::Totals;
@@ -21,7 +21,7 @@ pub enum Command {
         nonce: u64,
     },
     Commit(Commit),
-    /// The sink has a file durably. `delay_us` and `late_records` are as in [`Totals`].
+    /// As `PublishedTo` for the first sink. Only logs of version 3 and before hold it.
     Published {
         file: ObjectId,
         delay_us: u64,
@@ -58,6 +58,20 @@ pub enum Command {
     },
     /// Every live tap has reached a node, unless `address` is no longer its own.
     Admit {
+        node: NodeId,
+        address: String,
+    },
+    /// That sink has a file durably. It is void if the sink has been moved since. `delay_us` and `late_records` are as in
+    /// [`Totals`].
+    PublishedTo {
+        sink: SinkId,
+        file: ObjectId,
+        delay_us: u64,
+        late_records: u64,
+    },
+    /// A node that had no address for the sink has found the others' at this one.
+    SinkAddress {
+        sink: SinkId,
         node: NodeId,
         address: String,
     },

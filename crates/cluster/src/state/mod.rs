@@ -11,6 +11,7 @@ mod apply;
 mod command;
 mod objects;
 mod settings;
+mod sink;
 mod stop;
 mod stored;
 mod tap;
@@ -32,6 +33,7 @@ use crosstap_protocol::status::{Membership, Totals};
 pub use objects::{Deadline, Delta, ObjectRef, OutboxFile};
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
+pub use sink::{SinkId, StatedSink};
 pub use stop::{ShardFailure, ShardMode, Stop};
 pub use stored::{StoredCommand, StoredState};
 pub use tap::{Feed, Tap};
@@ -58,6 +60,7 @@ pub struct ClusterState {
     pub stopped: BTreeMap<ShardId, Stop>,
     /// The minutes of which an operator has given up traffic, until the sink says so too.
     pub abandoned_minutes: BTreeSet<u64>,
+    pub sink: Arc<StatedSink>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +125,7 @@ impl ClusterState {
             admin_log: Arc::default(),
             stopped: BTreeMap::new(),
             abandoned_minutes: BTreeSet::new(),
+            sink: Arc::default(),
         };
         nodes.into_iter().for_each(|spec| cluster.add_node(spec));
         cluster.add_taps(taps);

@@ -5,6 +5,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{anyhow, ensure};
+use crosstap_sink::Sink;
 use tokio::time::timeout;
 
 use super::{HUNG_AFTER, NodeSink};
@@ -21,14 +22,18 @@ pub(super) struct Hangs {
     /// When a request was first given up, if no write has returned since.
     since: Option<Instant>,
     last_write: Duration,
-    /// How many have ended. A request from before may still hang.
-    pub ended: u64,
+    /// How many hangs have ended, and sinks been left. A request from before may still hang.
+    ended: u64,
 }
 
 impl Hangs {
     fn limit(&self, now: Instant) -> Duration {
         let hung_for = self.since.map_or(Duration::ZERO, |since| now - since);
         (2 * self.last_write).max(HUNG_AFTER + hung_for).min(LONGEST_SLOW).max(hung_for / SHARE_OF_HANG)
+    }
+
+    pub fn start_afresh(&mut self) {
+        *self = Hangs { ended: self.ended + 1, ..Hangs::default() };
     }
 
     fn note_write(&mut self, took: Duration) {
@@ -41,10 +46,11 @@ impl NodeSink {
     /// Fails if the request hangs for longer than its `allowance` and the present limit. S3 has limits of its own.
     pub(super) async fn bounded<T>(
         &self,
+        sink: &Sink,
         allowance: Duration,
         request: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
-        let (sink, hangs) = (self.files(), &self.0.hangs);
+        let hangs = &self.0.hangs;
         if !sink.is_directory() {
             return request.await;
         }
@@ -62,17 +68,18 @@ impl NodeSink {
 
     pub(super) async fn bounded_write<T>(
         &self,
+        sink: &Sink,
         allowance: Duration,
         write: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
         let began = Instant::now();
-        let outcome = self.bounded(allowance, write).await?;
+        let outcome = self.bounded(sink, allowance, write).await?;
         self.0.hangs.send_modify(|hangs| hangs.note_write(began.elapsed()));
         Ok(outcome)
     }
 
-    /// Returns when the sink next takes a write after a hang.
-    pub async fn end_of_hang(&self) {
+    /// Returns when the sink next takes a write after a hang, or is moved.
+    pub async fn fresh_start(&self) {
         let mut hangs = self.0.hangs.subscribe();
         let before = hangs.borrow().ended;
         _ = hangs.wait_for(|hangs| hangs.ended > before).await;

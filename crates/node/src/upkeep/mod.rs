@@ -39,7 +39,7 @@ pub fn spawn(sink: NodeSink, node: Handle, consensus: Consensus<Replica>) -> std
 
 /// While this node leads, records the taps' health for `report taps` and rolls up the summaries.
 async fn keep_up(shared: NodeSink, node: Handle) {
-    let sink = shared.files();
+    let sink = &shared.files();
     // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
     let (mut is_beginning, mut recorded) =
         (node.status().await.is_some_and(|status| status.committed_us == 0), None);

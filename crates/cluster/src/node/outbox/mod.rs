@@ -1,5 +1,5 @@
 //! Publishes committed files. A file's name and bytes are fixed by its commit, so it does no harm if both
-//! holders publish it, or one does twice.
+//! holders publish it, or one does twice. It leaves the outbox only by an upload to the cluster's present sink.
 
 mod uploads;
 
@@ -12,7 +12,7 @@ use super::deadlines::Lateness;
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::state::{Command, OutboxFile};
+use crate::state::{Command, OutboxFile, SinkId};
 use crosstap_protocol::ids::{CommitId, ObjectId};
 use crosstap_timing::{RETRY_US, SteadyTime};
 
@@ -25,6 +25,10 @@ pub(super) struct Outbox {
     /// The unpublished files that this node holds. Each upload goes through them all, so that must take no look-ups.
     files: BTreeMap<ObjectId, File>,
     uploads: Uploads,
+    /// Where the uploads in `files` have gone.
+    sink: SinkId,
+    /// Whether the node may upload there now.
+    is_cleared: bool,
 }
 
 struct File {
@@ -61,7 +65,24 @@ enum Turn {
 
 impl Outbox {
     pub fn new(budget_bytes: u64) -> Outbox {
-        Outbox { budget_bytes, files: BTreeMap::new(), uploads: Uploads::default() }
+        Outbox {
+            budget_bytes,
+            files: BTreeMap::new(),
+            uploads: Uploads::default(),
+            sink: SinkId::FIRST,
+            is_cleared: false,
+        }
+    }
+
+    /// Uploads go to this sink from now on, and wait while there is none. After a move every file is uploaded again.
+    pub fn use_sink(&mut self, now: SteadyTime, cleared: Option<SinkId>) {
+        self.is_cleared = cleared.is_some();
+        if let Some(sink) = cleared.filter(|&sink| sink != self.sink) {
+            (self.sink, self.uploads) = (sink, Uploads::default());
+            for file in self.files.values_mut().filter(|file| !matches!(file.state, State::Fetching)) {
+                file.state = State::Waiting { since: now };
+            }
+        }
     }
 
     pub fn sync(&mut self, cx: &Context) {
@@ -94,7 +115,8 @@ impl Outbox {
                 (*due, room) = (cx.now + RETRY_US, room - 1);
                 let arrived_us = wall_us.saturating_sub(cx.now - *at).saturating_sub(*held_us);
                 let Lateness { late_records, worst_delay_us } = Lateness::of(outbox_file(cx, id), arrived_us);
-                cx.emit(Output::Propose(Command::Published {
+                cx.emit(Output::Propose(Command::PublishedTo {
+                    sink: self.sink,
                     file: id,
                     delay_us: worst_delay_us,
                     late_records,
@@ -110,7 +132,8 @@ impl Outbox {
         };
         let mut busy: Vec<_> =
             self.files.iter().filter(is_busy).map(|(&id, _)| outbox_file(cx, id).object.len).collect();
-        while busy.iter().sum::<u64>() <= self.budget_bytes / 2
+        while self.is_cleared
+            && busy.iter().sum::<u64>() <= self.budget_bytes / 2
             && let Some(id) = self.next_file(cx)
             && self.uploads.admits(cx.now, &busy, outbox_file(cx, id).object.len)
         {
@@ -139,6 +162,10 @@ impl Outbox {
     pub fn handle_fetched(&mut self, cx: &mut Context, object: Object) {
         if let Some(File { state: state @ State::Fetching, has_failed, .. }) = self.files.get_mut(&object.id)
         {
+            if !self.is_cleared {
+                *state = State::Waiting { since: cx.now };
+                return;
+            }
             let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
             let allowance_us = self.uploads.allowance_us(cx.now, bytes.len() as u64);
             let CommitId { node, epoch, .. } = object.id.commit;

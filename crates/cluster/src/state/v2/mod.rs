@@ -85,6 +85,7 @@ impl ClusterState {
             admin_log: self.admin_log.clone(),
             stopped: self.stopped.clone(),
             abandoned_minutes: Default::default(),
+            sink: Arc::default(),
         }
     }
 }

@@ -1,0 +1,68 @@
+use std::fs;
+
+use crosstap_cluster::state::SinkId;
+use crosstap_export::layout;
+use tempfile::TempDir;
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::*;
+use crate::handle::Event;
+
+/// Only a test that has failed waits this long.
+const LIMIT: Duration = Duration::from_secs(60);
+
+/// A node that publishes to `records`, and what it tells its logic.
+async fn start(dir: &TempDir) -> (NodeSink, UnboundedReceiver<Event>) {
+    let (path, (logic, events)) = (dir.path().join("records"), Handle::new());
+    fs::create_dir_all(path.join("lost+found")).unwrap();
+    let address = path.display().to_string();
+    let sink = NodeSink::open(&address, "n1", [1; 16], dir.path(), logic).unwrap();
+    sink.prepare_move(&address, &[]).await.unwrap();
+    sink.follow(SinkUse { id: SinkId::FIRST, address, is_shared: true });
+    assert!(sink.leave_mark(7).await);
+    (sink, events)
+}
+
+async fn publishes(sink: &NodeSink) -> bool {
+    sink.publish("file".into(), Bytes::new(), Duration::ZERO, false).await.is_some()
+}
+
+#[tokio::test]
+async fn a_running_node_renews_its_mark_so_that_no_cluster_is_founded_beside_it() {
+    let dir = TempDir::new().unwrap();
+    let (sink, _events) = start(&dir).await;
+    let mark = dir.path().join("records").join(mark_path("n1"));
+    fs::remove_file(&mark).unwrap();
+    tokio::spawn(sink.clone().watch(Duration::ZERO));
+    let began = Instant::now();
+    while !mark.exists() {
+        assert!(began.elapsed() < LIMIT, "the mark was not renewed");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(sink.answer("n1", 7).await.unwrap().sees_mark);
+}
+
+#[tokio::test]
+async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records_until_it_is_checked() {
+    let dir = TempDir::new().unwrap();
+    let (sink, mut events) = start(&dir).await;
+    assert!(publishes(&sink).await && events.is_empty());
+    let [own, copy, gone] = ["records", "copy", "gone"].map(|name| dir.path().join(name));
+    assert!(std::process::Command::new("cp").arg("-a").args([&own, &copy]).status().unwrap().success());
+    fs::rename(&own, gone).unwrap();
+    fs::rename(copy, &own).unwrap();
+    assert!(own.join(layout::marker_name(&[1; 16])).exists());
+    let begun_before_the_check = sink.publish("file".into(), Bytes::new(), Duration::ZERO, false);
+    assert!(!publishes(&sink).await, "it publishes to a copy that no other node has");
+    assert!(matches!(events.try_recv(), Ok(Event::Input(Input::Sink(SinkEvent::Swapped)))));
+
+    assert!(sink.leave_mark(8).await);
+    assert!(begun_before_the_check.await.is_none());
+    assert!(publishes(&sink).await && events.is_empty());
+}
+
+#[test]
+fn slashes_make_no_other_sink() {
+    let addresses = ["/srv//a/./b/", "s3://bucket/prefix/"].map(plain_address);
+    assert_eq!(addresses, ["/srv/a/b", "s3://bucket/prefix"]);
+}

@@ -1,0 +1,170 @@
+//! Where each node's sink really is, and the marks by which nodes find that out.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crosstap_cluster::node::Input;
+use crosstap_cluster::publish::{Answer, SinkEvent, SinkJob};
+use crosstap_timing::MILLISECOND;
+
+use crate::host::ProcessId;
+use crate::network::Party;
+use crate::world::{Event, World};
+
+/// The address in every node's configuration, unless a test gives it another.
+pub const FIRST_SINK: &str = "first";
+const REQUEST_US: u64 = 20 * MILLISECOND;
+
+#[derive(Default)]
+pub struct Places {
+    /// By node, what its configuration file names in place of [`FIRST_SINK`].
+    pub configured: BTreeMap<usize, String>,
+    /// Nodes that find a place of their own at the sink's address.
+    pub wrong_mounts: BTreeSet<usize>,
+    /// By place and node.
+    marks: BTreeMap<(String, usize), u64>,
+    /// How many files have gone to another place than the cluster's.
+    pub strays: usize,
+}
+
+impl World<'_> {
+    /// Where the requests of a running node go.
+    pub fn place_of(&self, node: usize) -> Option<String> {
+        let address = &self.hosts[node].process.as_ref()?.sink.as_ref()?.address;
+        Some(if self.places.wrong_mounts.contains(&node) {
+            format!("{address} of {node}")
+        } else {
+            address.clone()
+        })
+    }
+
+    pub fn check_sink(&mut self, from: ProcessId, job: SinkJob) {
+        let (me, request_us) = (from.node, REQUEST_US + self.sink_link.delay_us);
+        match job {
+            SinkJob::Use(using) => self.hosts[me].process.as_mut().expect("it is running").sink = Some(using),
+            SinkJob::Mark { mark } => {
+                let place = self.place_of(me).filter(|_| self.reaches_sink(me));
+                let is_written = place.map(|place| self.places.marks.insert((place, me), mark)).is_some();
+                self.post(from, request_us, Input::Sink(SinkEvent::Marked { mark, is_written }));
+            }
+            SinkJob::Ask { mark, node, limit_us } => {
+                let peer = node.index();
+                let is_heard = self.network.calls(me, peer)
+                    && self.network.reaches(Party::Node(peer), Party::Node(me))
+                    && self.now_us >= self.hosts[peer].paused_until_us;
+                let round_trip_us = 2 * self.network.delay_us(Party::Node(me), Party::Node(peer));
+                let (delay_us, answer) = match round_trip_us + request_us {
+                    took_us if is_heard && took_us <= limit_us => (took_us, self.read_mark(peer, me, mark)),
+                    _ => (limit_us, None),
+                };
+                self.post(from, delay_us, Input::Sink(SinkEvent::Answered { mark, node, answer }));
+            }
+            SinkJob::Refuse(_) => self.schedule(0, Event::Exit(me)),
+        }
+    }
+
+    fn read_mark(&self, reader: usize, writer: usize, mark: u64) -> Option<Answer> {
+        let using =
+            self.hosts[reader].process.as_ref()?.sink.as_ref().filter(|_| self.reaches_sink(reader))?;
+        let sees_mark = self.places.marks.get(&(self.place_of(reader)?, writer)) == Some(&mark);
+        Some(Answer { sink: using.id, sees_mark, is_sure: using.is_shared })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_protocol::admin::Admin;
+    use crosstap_timing::SECOND;
+
+    use super::*;
+    use crate::check;
+    use crate::scenario::{Fault, Kind, Scenario};
+    use crate::workload::Workload;
+
+    fn play(
+        nodes: usize,
+        seed: u64,
+        faults: &[(Kind, Option<usize>, u64, u64)],
+        steps: impl FnOnce(&mut World),
+    ) -> usize {
+        let fault = |&(kind, node, at, length): &(_, _, u64, u64)| Fault {
+            at_us: at * SECOND,
+            for_us: length * SECOND,
+            kind,
+            node,
+            tap: 0,
+        };
+        let scenario = Scenario {
+            profile: "lone-syns,taps=1,pps=100,duration=50s".into(),
+            storm: faults.len() > 1,
+            faults: faults.iter().map(fault).collect(),
+            ..Scenario::calm(seed, nodes, 1, 6)
+        };
+        let workload = Workload::new(&scenario);
+        let world = &mut World::new(&scenario, &workload, false);
+        steps(world);
+        world
+            .run()
+            .and_then(|()| check::promises(world))
+            .unwrap_or_else(|violation| panic!("seed {seed}: {violation:?}"));
+        world.places.strays
+    }
+
+    fn move_sink(world: &mut World, at_us: u64) {
+        let order = Admin::MoveSink { address: "second".into(), own_addresses: BTreeMap::new() };
+        world.schedule(at_us - world.now_us, Event::Order(order));
+    }
+
+    #[test]
+    fn a_file_that_goes_to_the_old_sink_during_a_move_reaches_the_new_one_too_and_on_time() {
+        let play =
+            |seed| play(3, seed, &[], |world| move_sink(world, 30 * SECOND + seed * 100 * MILLISECOND));
+        assert!((0..20).map(play).sum::<usize>() > 0, "no upload was under way");
+    }
+
+    #[test]
+    fn a_node_that_was_away_in_a_move_loses_no_file_to_the_old_sink() {
+        let play = |seed| {
+            let away = [Kind::Pause, Kind::Kill][seed as usize % 2];
+            let faults = [(Kind::SinkOutage, None, 22, 14), (away, Some(seed as usize % 3), 30, 10)];
+            play(3, seed, &faults, |world| move_sink(world, 35 * SECOND))
+        };
+        assert!((0..12).map(play).sum::<usize>() > 0, "no node was behind");
+    }
+
+    #[test]
+    fn a_node_with_a_wrong_mount_publishes_nothing_until_it_has_the_right_one() {
+        let strays = play(3, 1, &[], |world| {
+            world.places.wrong_mounts.insert(1);
+            world.run_until(40 * SECOND).unwrap();
+            let obstacle =
+                |world: &World| world.hosts[1].process.as_ref().unwrap().node.status().sink_obstacle;
+            assert!(obstacle(world).unwrap().contains("is not the one that 0, 2 can see"));
+            world.places.wrong_mounts.clear();
+            world.run_until(42 * SECOND).unwrap();
+            assert_eq!(obstacle(world), None);
+        });
+        assert_eq!(strays, 0);
+    }
+
+    #[test]
+    fn one_of_two_nodes_publishes_for_both_if_the_other_loses_the_sink_after_their_check() {
+        play(2, 1, &[], |world| {
+            world.run_until(5 * SECOND).unwrap();
+            world.sink_link.unreachable_from = Some(0);
+        });
+    }
+
+    #[test]
+    fn nodes_that_all_restart_with_another_sink_wait_for_the_operator() {
+        let faults = [(Kind::SinkOutage, None, 20, 5), (Kind::PowerCut, None, 24, 1)];
+        let strays = play(3, 1, &faults, |world| {
+            world.run_until(24 * SECOND).unwrap();
+            world.places.configured.extend((0..3).map(|node| (node, "second".into())));
+            let files = world.sink.len();
+            world.run_until(40 * SECOND).unwrap();
+            assert!(world.sink.len() == files && world.raft.cluster.nodes().all(|(_, member)| member.up));
+            move_sink(world, 40 * SECOND);
+        });
+        assert_eq!(strays, 0);
+    }
+}
