@@ -1,5 +1,7 @@
 # L6: a cluster took another history's objects, directories or sink for its own
 
+What is open below was closed by [stating the founding and the sink](../stated-sink.md), which replaced the guesses described here.
+
 | How it showed | Cause | Fix |
 |---|---|---|
 | After `--force-vote`, one crash left 34 to 50 shards unreadable. | Epochs repeated, and a disk returned the stale object of an id. | Disks, fetches and garbage collection go by id and checksum. |

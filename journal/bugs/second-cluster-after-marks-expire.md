@@ -1,5 +1,7 @@
 # A second cluster could be founded once the nodes' marks had expired
 
+What is open below was closed by [stating the founding and the sink](../stated-sink.md), which replaced the guesses described here.
+
 Found by an independent tester of the operator's tools.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # In a rolling move away from a sink that was down, the last node published there
 
+What is open below was closed by [stating the founding and the sink](../stated-sink.md), which replaced the guesses described here.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** Three nodes were restarted one at a time on a copy of a sink that was down. The old sink returned before the last node's turn.

@@ -1,5 +1,7 @@
 # A node that was away while the sink was moved published to the old one
 
+What is open below was closed by [stating the founding and the sink](../stated-sink.md), which replaced the guesses described here.
+
 **Found by** an independent tester of the operator's tools.
 
 **How it showed.** One of five nodes was cut off or paused while the others were restarted with another sink. On its return it got shards again, and 15% of all records went to the old sink. Nothing said so.
