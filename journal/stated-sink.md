@@ -43,4 +43,4 @@ About 950 lines in `crates/node` guessed among these, outside the simulator.
 - An only voter reads the marks at its file's address, since it has no cluster state yet. After a move its file must be brought up to date.
 
 ## Lines
-LINES
+1,765 added and 1,284 deleted in `crates` and `tools`, tests included. `crates/node` loses the reviews, and the logic crate gains the check and its state. The simulator gains about 190.
