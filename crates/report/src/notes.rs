@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_export::layout::minutes_text;
-use crosstap_export::summary::{Scope, Summary};
+use crosstap_export::summary::{Scope, Summary, Undetermined};
 
 use crate::missing::MissingTaps;
 use crate::{By, Kind};
@@ -13,6 +13,10 @@ use crate::{By, Kind};
 pub struct Doubts {
     has_left_out: bool,
     has_version_1: bool,
+    /// Some connection lacks a direction that a tap may have missed, or may yet see.
+    has_open_path: bool,
+    /// Some handshake lacks an answer that a tap may have missed.
+    has_open_handshake: bool,
     /// A link that lost something has bare ACKs among its segments.
     has_acks: bool,
     /// Runs of minutes.
@@ -31,6 +35,9 @@ impl Doubts {
         for (_, aggregate) in summary.tables.aggregates(Scope::Tap).rows() {
             self.has_left_out |=
                 aggregate.left_out.get() > 0 || aggregate.left_out_traffic.sum("packets") > Some(0);
+            let Undetermined { unanswered, half_open, one_way, no_reply } = aggregate.undetermined;
+            self.has_open_path |= one_way.get() + no_reply.get() + aggregate.may_be_two_way.get() > 0;
+            self.has_open_handshake |= unanswered.get() + half_open.get() > 0;
             self.has_version_1 |= aggregate.has_version_1;
         }
     }
@@ -59,6 +66,15 @@ impl Doubts {
             _ => "What passed only missing taps is in no row.",
         };
         note(missing.has_missing(), open);
+        note(
+            kind == Kind::Asymmetry && self.has_open_path && !missing.has_missing(),
+            "A direction that no tap saw is undetermined if it may have passed unwatched, as near the ends of a capture \
+             file, or if its side may only have been silent since the taps picked the connection up.",
+        );
+        note(
+            kind == Kind::Handshakes && self.has_open_handshake && !missing.has_missing(),
+            "An answer that no tap saw is undetermined if it may have passed unwatched, as near the ends of a capture file.",
+        );
         note(
             kind == Kind::Asymmetry && missing.has_retired(),
             "What is one_way or no_reply may be asymmetric through a retired tap.",

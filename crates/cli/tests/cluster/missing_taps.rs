@@ -104,3 +104,29 @@ fn a_stalled_tap_has_a_gap_up_to_the_order_that_retires_it() {
         .wait_for("book the gap", LIMIT, |status| status.taps[1].gap_us > before_us + 3_000_000)
         .unwrap();
 }
+
+#[test]
+fn refusals_are_reported_in_their_own_minutes_though_the_leader_dies_just_after() {
+    let mut rig = Rig::start(3, &[""; 0], Duration::from_secs(1));
+    let replay = |start: &str| {
+        rig.command(&format!(
+            "replay --generate demo,taps=1,pps=1k,established=10,duration=4s,start=2024-01-01T{start}Z"
+        ))
+    };
+    succeed(&mut replay("08:10:00"));
+    let refused = printed_counter(&fail_with(&mut replay("08:00:58"), "packets were refused"), "refused");
+    let leader = rig.cluster.status().unwrap().leader.unwrap();
+    rig.cluster.nodes[leader[1..].parse::<usize>().unwrap() - 1].kill().unwrap();
+
+    let sink = rig.sink();
+    let reported = |range: &str| {
+        let output = crosstap(&format!("report taps --format jsonl {range}")).arg(&sink).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout)
+            .ok()
+            .and_then(|row| row["refused"].as_u64())
+    };
+    rig.cluster.wait_for("report the refusals", LIMIT, |_| reported("") == Some(refused)).unwrap();
+    let [first, second] = ["--to 2024-01-01T08:01", "--from 2024-01-01T08:01 --to 2024-01-01T08:02"]
+        .map(|range| reported(range).unwrap());
+    assert!(first > 0 && second > 0 && first + second == refused, "{first} and {second} of {refused}");
+}

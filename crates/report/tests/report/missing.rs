@@ -420,3 +420,25 @@ async fn a_minute_with_abandoned_traffic_is_noted_and_has_counts_but_no_rates() 
         assert!(!printed(&fixture, kind, "--to 2027-01-15T08:01", Format::Table).await.contains("abandoned"));
     }
 }
+
+#[tokio::test]
+async fn unwatched_records_are_used_and_a_note_says_why_some_are_undetermined() {
+    let fixture = Fixture::empty();
+    let unwatched = |mut record: Record| {
+        record.partial_reasons.insert(PartialReason::Unwatched);
+        Record { missing_taps: [0, MISSING][..].into(), ..record }
+    };
+    let lone_syn = Record {
+        handshake: Handshake::Unanswered,
+        path: Path::NoReply,
+        ..connection(&fixture, "08:00", &[0], &[])
+    };
+    let answered = connection(&fixture, "08:00", &[0], &[MISSING]);
+    commit(&fixture, "n1-0-1", &[answered, lone_syn].map(unwatched)).await;
+    let row = &fixture.report(Kind::Asymmetry, &options("--by total")).await[0];
+    let figures = ["connections", "partial", "asymmetric_pct", "maybe_no_reply"].map(|name| &row[name]);
+    assert_eq!(json!(figures), json!([2, 0, 100.0, 1]));
+    for (kind, is_noted) in [(Kind::Asymmetry, true), (Kind::Handshakes, true), (Kind::Loss, false)] {
+        assert_eq!(printed(&fixture, kind, "", Format::Table).await.contains("unwatched"), is_noted);
+    }
+}
