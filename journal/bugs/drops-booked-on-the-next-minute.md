@@ -22,7 +22,7 @@ A pcapng pipe's batches are held for 2 s, and so its drops count that much early
 
 **Cost.** One more small file in a minute that ends on losses, and two for a restart after losses. If several agents with losses follow each other within a minute, the total is null, as for two runs at one time.
 
-**Still open.** A new leader does not know what the last one wrote. So what was lost since that one's last sample counts in the minute of its own first, and an agent that was replaced just then
-is missed. If it wrote the totals again, they could count twice. `a_new_leader_books_drops_on_their_own_minute` is expected to fail.
+**What that left.** A new leader did not know what the last one wrote. So what was lost since that one's last sample counted in the minute of its own first, and an agent that was replaced just then
+was missed. Since summaries of version 4, [agents count by minute](../figures-in-summaries.md#refusals-and-drops), and the fix above is gone.
 
-**Tests.** `upkeep::samples::tests` in `crates/node`. They use the new calls, so it was real processes that failed on the old code.
+**Tests.** `upkeep::drops::tests` in `crates/node`, and `refusals_are_reported_in_their_own_minutes` in `crates/cli`.

@@ -1,6 +1,6 @@
 # Reports do not say that `abandon` gave up summaries of their time
 
-Open. Suspected by an independent tester of the core, and reproduced on a real node.
+Suspected by an independent tester of the core, and reproduced on a real node.
 
 **How it shows.** Three replays of 5,010 packets each, with the sink away for the second. Its files lost their only copy, and were abandoned.
 `report loss` then accounted for 10,020 packets, with no note of the rest, and `report gaps` had no row.
@@ -12,7 +12,6 @@ that the loss of a shard's state has made partial.
 `report loss` then names the minute, but calls the file damaged and exits with 1, as would every later report of that time. By the code, that minute could never be rolled up either.
 And a file can be in the sink while the outbox still lists it, so a mark that is written over it would destroy its last copy.
 
-**Why it stays.** Summaries can name only a tap as missing. A mark for lost files needs a new format for them, and a node that writes it although no traffic may follow.
-It takes the loss of both copies and `--lose-data`, which says how many files go.
+**Fix.** The leader writes [a mark of its own](../figures-in-summaries.md#abandoned-minutes) for each abandoned minute.
 
-**Test.** `a_report_says_that_summaries_of_its_time_were_abandoned` in `crates/cli` is expected to fail.
+**Tests.** `a_report_says_that_summaries_of_its_time_were_abandoned` and `minutes_that_are_abandoned_while_the_sink_is_away` in `crates/cli`.

@@ -6,13 +6,11 @@
 
 **Cause.** Samples from before and after the reset interleave in those minutes. Each fall read as a restart from zero, and each rise as a gain.
 
-**Fix.** A total that falls twice within a minute, or is back at the very value that it fell from, is null. One lone sample from before the reset that
-is higher than today's still reads as a gain; samples do not name their run.
+**First fix.** A total that fell twice within a minute, or was back at the very value that it fell from, was null. One lone sample from before the reset that
+was higher than today's still read as a gain, since its samples are also those of an agent that drops packets and restarts.
 
-**Cost.** An agent that restarts twice in a minute with drops has a null total for that range.
+**Fix.** Drops are [stored by minute](../figures-in-summaries.md#refusals-and-drops), and any running total that falls is null.
 
-**Tests.** `totals_of_two_runs_at_one_time_are_not_added_over_and_over`. `a_lone_sample_from_before_a_reset_of_the_time_is_no_gain` is expected to
-fail: its samples are also those of an agent that drops packets and restarts, so only a new format of the summaries could tell them apart.
+**Cost.** In summaries before version 4, a range in which an agent restarted after drops has null totals.
 
-**Nothing is left to try in this format.** The gaps' total belongs to the cluster and outlasts a reset, so a sample with a lower one is from the earlier run. But a reset need not
-raise that total, and in the test it does not. A column for the run would not help the samples that are stored already.
+**Tests.** `a_total_that_falls_is_null_unless_a_new_cluster_began` and `a_lone_sample_from_before_a_reset_of_the_time_is_no_gain`.

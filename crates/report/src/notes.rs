@@ -69,7 +69,7 @@ impl Doubts {
         note(
             kind == Kind::Asymmetry && self.has_open_path && !missing.has_missing(),
             "A direction that no tap saw is undetermined if it may have passed unwatched, as near the ends of a capture \
-             file, or if its side may only have been silent since the taps picked the connection up.",
+             file or in a skipped tunnel, or if its side may only have been silent since the taps picked it up.",
         );
         note(
             kind == Kind::Handshakes && self.has_open_handshake && !missing.has_missing(),
