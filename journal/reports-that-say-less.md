@@ -9,3 +9,6 @@
 | A joined sum passed over a piece that was null | SQL's `sum` does | Null, unless that side was only silent in the piece | Null for silent sides too: one unanswered keep-alive would void a whole connection's counts |
 
 On `silences,seed=203,taps=6,scale=0.1`, the last change makes `c2s_retransmissions` null in 70 more of 20,622 joined rows, `c2s_lost_after_tap` in 551 and `c2s_gaps` in 526.
+
+With each of six captures of `carrier,seed=5,taps=6,pps=2k,packets=20,established=300,duration=200s` cut short in turn, at 0.3% and at 40%, the bounds held the uncut run's share in all 551 rows by pair, tap,
+minute and total.
