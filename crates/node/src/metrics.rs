@@ -221,7 +221,7 @@ impl Page {
         let lags = taps.iter().filter_map(|tap| Some((labels(tap), seconds(tap.lag_us?))));
         self.gauges("tap_lag_seconds", "How far the tap is behind the others", lags);
         let gaps = taps.iter().map(|tap| (labels(tap), seconds(tap.gap_us)));
-        self.counters("tap_gap_seconds", "Capture time that the tap missed, as the mean over shards", gaps);
+        self.counters("tap_gap_seconds", "Capture time in which any of the tap's packets are missing", gaps);
 
         let refused = taps.iter().map(|tap| (labels(tap), tap.all_refused.into()));
         self.gauges("tap_all_refused", "Whether none of the tap's packets is being counted", refused);

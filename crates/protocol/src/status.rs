@@ -199,7 +199,7 @@ pub struct TapStatus {
     pub lag_us: Option<u64>,
     /// The cluster has gone on without the tap up to here.
     pub waived_us: Option<u64>,
-    /// The length of all its gaps, as the mean over the shards.
+    /// The capture time in which any shard lacks some of its packets.
     pub gap_us: u64,
     /// As of the agent's last heartbeat. They start from zero with each agent.
     pub books: Option<TapCounters>,

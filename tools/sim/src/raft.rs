@@ -133,7 +133,7 @@ impl World<'_> {
         }
         self.violation = self.violation.take().or(self.repeats.check(&self.raft.cluster, command).err());
         match command {
-            Command::Commit(commit) | Command::CommitWhole { commit, .. } => {
+            Command::CommitWithGaps { commit, .. } => {
                 self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))
             }
             Command::PublishedTo { .. } | Command::Copied { .. } => {}

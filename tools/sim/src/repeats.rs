@@ -31,6 +31,7 @@ impl Repeats {
         let is_rare = match command {
             Command::Commit(_)
             | Command::CommitWhole { .. }
+            | Command::CommitWithGaps { .. }
             | Command::PublishedTo { .. }
             | Command::Copied { .. } => false,
             Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_give_up(change)),

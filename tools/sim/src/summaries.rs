@@ -75,7 +75,7 @@ fn is_whole(world: &World, records: &[&Record]) -> bool {
     let mut acks = world.agents.iter().flat_map(|agent| &agent.acks);
     let mut reasons = records.iter().flat_map(|record| record.partial_reasons.iter());
     !world.scenario.cramped
-        && world.raft.cluster.gaps_us.is_empty()
+        && world.raft.cluster.missed.is_empty()
         && acks.all(|ack| ack.status == AckStatus::Counted)
         && reasons.all(|reason| is_inherent(reason) || reason == PartialReason::TapBehind)
 }

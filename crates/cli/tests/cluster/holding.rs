@@ -6,9 +6,11 @@ use std::path::Path;
 use std::process::{Child, ChildStdin, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use crosstap_agent::history::Event;
 use crosstap_agent::wall_us;
 use crosstap_export::Labels;
 use crosstap_protocol::status::Status;
+use crosstap_protocol::tap_buffer::AckStatus;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::*;
@@ -34,7 +36,7 @@ fn feed(rig: &Rig, stdin: ChildStdin) -> LivePipe {
     wait_until("the agent's start", || path.exists());
     (0..3).for_each(|port| pipe.write_all(&pcap_syn(wall_us(), port)).unwrap());
     let packets = |line: crosstap_agent::history::Line| match line.event {
-        crosstap_agent::history::Event::Pushed { slices, .. } => slices.iter().map(|slice| slice.1).sum(),
+        Event::Pushed { slices, .. } => slices.iter().map(|slice| slice.1).sum(),
         _ => 0,
     };
     let batched = || crosstap_agent::history::read(&path).unwrap().into_iter().map(packets).sum::<u32>();
@@ -56,6 +58,27 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
     let _pipe = feed(&rig, tap.process.take_stdin().unwrap());
     rig.cluster.nodes[0].start().unwrap();
     assert_eq!(sightings(&rig.wait_for_export(3)), 3);
+}
+
+#[test]
+fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_the_taps_gap() {
+    const BATCH_US: u64 = 250_000;
+    let (mut rig, began_us) = (Rig::start(1, &["a"], IDLE_TIMEOUT), wall_us());
+    let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    let path = rig.dir.path().join("history");
+    let dropped_steps = || {
+        let lines = crosstap_agent::history::read(&path).unwrap().into_iter();
+        lines.filter(|line| matches!(line.event, Event::Ack { status: AckStatus::Dropped, .. })).count()
+            as u64
+    };
+    wait_until("the overflow", || pipe.write_all(&pcap_syn(wall_us(), 1)).is_ok() && dropped_steps() >= 20);
+    let ended_us = wall_us();
+    rig.cluster.nodes[0].start().unwrap();
+    let status = rig.cluster.wait_for("catch up", LIMIT, |status| status.committed_us > ended_us).unwrap();
+    let gap_us = status.taps[0].gap_us;
+    assert!((20 * BATCH_US..wall_us() - began_us).contains(&gap_us), "{gap_us}");
 }
 
 struct KilledOnDrop(Child);

@@ -26,7 +26,7 @@ impl Node {
         let committed_us = cluster.lowest_position_us();
         for (id, tap) in cluster.taps.iter().enumerate() {
             let reached_us = self.lags.present_us(now).max(self.lags.of(id).watermark_us());
-            let gaps_us = cluster.gaps_us.get(&(id as TapId)).copied().unwrap_or(0);
+            let gaps_us = cluster.gap_us(id as TapId);
             self.outcomes.handle_gaps(
                 id as TapId,
                 reached_us.filter(|_| tap.is_live()),
@@ -107,7 +107,7 @@ impl OutcomeWatch {
         self.losses.entry(tap).or_default().handle(lost.into_iter().fold(0, u64::saturating_add), now);
     }
 
-    /// `live_at_us` is the present if the tap is live, and `gaps_us` the sum of its committed gaps.
+    /// `live_at_us` is the present if the tap is live, and `gaps_us` the length of its committed gaps.
     fn handle_gaps(
         &mut self,
         tap: TapId,

@@ -95,10 +95,7 @@ impl Node {
                     .filter(|_| tap.until_us.is_none())
                     .map(|(front_us, own_us)| front_us.saturating_sub(own_us)),
                 waived_us: (tap.given_up_us > 0 && !tap.retired).then_some(tap.given_up_us),
-                gap_us: cluster
-                    .gaps_us
-                    .get(&(id as u16))
-                    .map_or(0, |sum_us| sum_us / u64::from(cluster.layout.shards)),
+                gap_us: cluster.gap_us(id as u16),
                 books: lag.last.as_ref().map(|beat| beat.counters.clone()),
                 spool: lag.last.as_ref().map(|beat| beat.spool),
                 all_refused: self.refusals.are_total(id as u16, now),

@@ -1,11 +1,12 @@
 //! What each command does to the cluster state. Every replica must come to the same result, in every release,
 //! so all policy is left to the proposers. This only checks each command's conditions and records its effect.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{CommitId, Content};
+use crosstap_protocol::spans::Spans;
 
 use super::*;
 use crosstap_timing::SECOND;
@@ -19,8 +20,9 @@ impl ClusterState {
         self.version += 1;
         match command {
             Command::Boot { node, epoch, nonce } => self.boot(*node, *epoch, *nonce),
-            Command::Commit(commit) => self.commit(commit, &BTreeSet::new()),
-            Command::CommitWhole { commit, whole } => self.commit(commit, whole),
+            Command::Commit(commit) => self.commit(commit, &BTreeSet::new(), &BTreeMap::new()),
+            Command::CommitWhole { commit, whole } => self.commit(commit, whole, &BTreeMap::new()),
+            Command::CommitWithGaps { commit, whole, gaps } => self.commit(commit, whole, gaps),
             &Command::Published { file, delay_us, late_records } => {
                 self.strike_off(SinkId::FIRST, file, delay_us, late_records)
             }
@@ -115,7 +117,7 @@ impl ClusterState {
         (shard.standby, shard.moving_to) = (placement.standby, placement.moving_to);
     }
 
-    fn commit(&mut self, commit: &Commit, whole: &BTreeSet<ShardId>) {
+    fn commit(&mut self, commit: &Commit, whole: &BTreeSet<ShardId>, gaps: &BTreeMap<TapId, Spans>) {
         let CommitId { node, epoch, sequence } = commit.id;
         let member = self.member(node);
         if member.epoch != epoch || sequence <= member.last_commit {
@@ -126,6 +128,7 @@ impl ClusterState {
             // again.
             return self.fence(node);
         }
+        self.add_missed(gaps);
         for ShardCommit { shard, delta, .. } in &commit.shards {
             if whole.contains(shard) {
                 self.shard_mut(*shard).chain = Vec::new();
@@ -140,7 +143,10 @@ impl ClusterState {
         member.last_commit = sequence;
         member.outbox.extend(commit.files.iter().map(|file| (file.object.id, Arc::new(file.clone()))));
         self.totals.add(&commit.totals);
-        add_gaps(&mut self.gaps_us, commit.gaps_us.clone());
+        for (&tap, &gap_us) in &commit.gaps_us {
+            let sum_us = self.gaps_us.entry(tap).or_default();
+            *sum_us = sum_us.saturating_add(gap_us);
+        }
     }
 
     /// Adds a committed delta to a shard's chain, and drops those that it makes needless.

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{Delta, OutboxFile, ShardFailure, SinkId};
 use crosstap_protocol::admin::AdminCommand;
 use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
+use crosstap_protocol::spans::Spans;
 use crosstap_protocol::status::Totals;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,12 +76,20 @@ pub enum Command {
         node: NodeId,
         address: String,
     },
+    /// Like `CommitWhole`, with the time that its shards lack of each tap.
+    CommitWithGaps {
+        commit: Commit,
+        whole: BTreeSet<ShardId>,
+        gaps: BTreeMap<TapId, Spans>,
+    },
 }
 
 impl Command {
     pub fn commit(&self) -> Option<&Commit> {
         match self {
-            Command::Commit(commit) | Command::CommitWhole { commit, .. } => Some(commit),
+            Command::Commit(commit)
+            | Command::CommitWhole { commit, .. }
+            | Command::CommitWithGaps { commit, .. } => Some(commit),
             _ => None,
         }
     }
@@ -98,6 +107,7 @@ pub struct Commit {
     pub released: Vec<ShardId>,
     pub files: Vec<OutboxFile>,
     pub totals: Totals,
+    /// Only earlier releases fill it.
     pub gaps_us: BTreeMap<TapId, u64>,
 }
 

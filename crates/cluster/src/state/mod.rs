@@ -9,6 +9,7 @@ mod admin;
 mod admin_log;
 mod apply;
 mod command;
+mod gaps;
 mod objects;
 mod settings;
 mod sink;
@@ -30,6 +31,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
 use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
+pub use gaps::MissedTime;
 pub use objects::{Deadline, Delta, ObjectRef, OutboxFile};
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
@@ -54,10 +56,12 @@ pub struct ClusterState {
     pub taps: Arc<Vec<Tap>>,
     pub shards: Vec<Arc<Shard>>,
     pub totals: Totals,
-    /// For each tap that has had gaps, their length summed over all shards.
+    /// For each tap that has had gaps, their length summed over all shards. Only commits of earlier releases add to it.
     pub gaps_us: BTreeMap<TapId, u64>,
     pub admin_log: Arc<AdminLog>,
     pub stopped: BTreeMap<ShardId, Stop>,
+    /// For each tap that has had gaps in this release.
+    pub missed: BTreeMap<TapId, MissedTime>,
     /// The minutes of which an operator has given up traffic, until the sink says so too.
     pub abandoned_minutes: BTreeSet<u64>,
     pub sink: Arc<StatedSink>,
@@ -97,13 +101,6 @@ pub struct Shard {
     pub chain: Vec<Delta>,
 }
 
-pub(crate) fn add_gaps(sums_us: &mut BTreeMap<TapId, u64>, gaps_us: impl IntoIterator<Item = (TapId, u64)>) {
-    for (tap, gap_us) in gaps_us {
-        let sum_us = sums_us.entry(tap).or_default();
-        *sum_us = sum_us.saturating_add(gap_us);
-    }
-}
-
 impl ClusterState {
     /// The state of a new cluster.
     pub fn genesis(
@@ -122,6 +119,7 @@ impl ClusterState {
             shards: (0..layout.shards).map(|_| Arc::default()).collect(),
             totals: Totals::default(),
             gaps_us: BTreeMap::new(),
+            missed: BTreeMap::new(),
             admin_log: Arc::default(),
             stopped: BTreeMap::new(),
             abandoned_minutes: BTreeSet::new(),

@@ -7,7 +7,7 @@ use crosstap_record::{Bare, Ending, Record};
 use crosstap_slice::Grid;
 use crosstap_timing::MILLISECOND;
 
-use crate::state::add_gaps;
+use crosstap_protocol::spans::Spans;
 use crosstap_protocol::status::Totals;
 
 /// Longer steps are cut into several buckets of last packets.
@@ -19,7 +19,7 @@ const MAX_BUCKETS: usize = 128;
 #[derive(Debug)]
 pub struct WorkCounters {
     pub totals: Totals,
-    pub gaps_us: BTreeMap<TapId, u64>,
+    pub gaps: BTreeMap<TapId, Spans>,
     /// Pairs of a time and a number of records, oldest first.
     pub last_seen: Vec<(u64, u64)>,
     /// How much time one of those stands for.
@@ -34,7 +34,7 @@ impl WorkCounters {
         while bucket_us > BUCKET_US && bucket_us.is_multiple_of(2) {
             bucket_us /= 2;
         }
-        WorkCounters { totals: Totals::default(), gaps_us: BTreeMap::new(), last_seen: Vec::new(), bucket_us }
+        WorkCounters { totals: Totals::default(), gaps: BTreeMap::new(), last_seen: Vec::new(), bucket_us }
     }
 
     #[inline]
@@ -55,7 +55,9 @@ impl WorkCounters {
 
     pub fn add(&mut self, other: &WorkCounters) {
         self.totals.add(&other.totals);
-        add_gaps(&mut self.gaps_us, other.gaps_us.clone());
+        for (&tap, gaps) in &other.gaps {
+            gaps.within(0..u64::MAX).for_each(|gap| self.gaps.entry(tap).or_default().insert(gap));
+        }
         other.last_seen.iter().for_each(|&(bucket_us, records)| self.count_last_seen(bucket_us, records));
     }
 

@@ -82,6 +82,7 @@ impl ClusterState {
             shards: self.shards.clone(),
             totals: self.totals,
             gaps_us: self.gaps_us.clone(),
+            missed: BTreeMap::new(),
             admin_log: self.admin_log.clone(),
             stopped: self.stopped.clone(),
             abandoned_minutes: Default::default(),

@@ -1,0 +1,74 @@
+//! How much capture time each tap has missed.
+//!
+//! A full buffer drops the slices of single shards, and shards commit one after another. So commits tell where their gaps
+//! lie, and time counts once if any shard lacks it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crosstap_packet::TapId;
+use crosstap_protocol::spans::Spans;
+use serde::{Deserialize, Serialize};
+
+use super::ClusterState;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MissedTime {
+    total_us: u64,
+    /// The part of it that a shard may still report again.
+    recent: Spans,
+}
+
+impl MissedTime {
+    fn add(&mut self, gap: Range<u64>) {
+        let known_us: u64 = self.recent.within(gap.clone()).map(|span| span.end - span.start).sum();
+        self.total_us = self.total_us.saturating_add(gap.end - gap.start - known_us);
+        self.recent.insert(gap);
+    }
+}
+
+impl ClusterState {
+    /// The capture time in which any shard lacks some of the tap's packets. Releases up to 0.6.0 kept only a sum, so
+    /// their share is the mean over the shards.
+    pub fn gap_us(&self, tap: TapId) -> u64 {
+        let earlier_us = self.gaps_us.get(&tap).map_or(0, |sum_us| sum_us / u64::from(self.layout.shards));
+        earlier_us.saturating_add(self.missed.get(&tap).map_or(0, |missed| missed.total_us))
+    }
+
+    /// Takes a commit's gaps, before its shards move on.
+    pub(super) fn add_missed(&mut self, gaps: &BTreeMap<TapId, Spans>) {
+        if gaps.is_empty() {
+            return;
+        }
+        // Time beyond every shard is left from before a reset.
+        let open_us = self.lowest_position_us()..self.highest_position_us().saturating_add(1);
+        for (&tap, gaps) in gaps {
+            let missed = self.missed.entry(tap).or_default();
+            missed.recent = missed.recent.clipped(open_us.clone());
+            gaps.within(0..u64::MAX).for_each(|gap| missed.add(gap));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_protocol::ids::ShardId;
+
+    use super::*;
+
+    #[test]
+    fn time_counts_once_whether_one_shard_lacks_it_or_all_do() {
+        let mut cluster = ClusterState::sample(&[0; 4]);
+        cluster.gaps_us.insert(0, 4000);
+        let mut commit = |shard, gap, position_us| {
+            let mut spans = Spans::default();
+            spans.insert(gap);
+            cluster.add_missed(&BTreeMap::from([(0, spans)]));
+            cluster.shard_mut(ShardId(shard)).position_us = position_us;
+            cluster.gap_us(0) - 1000
+        };
+        assert_eq!([commit(0, 10..20, 30), commit(1, 15..40, 50), commit(2, 10..20, 30)], [10, 30, 30]);
+        assert_eq!([commit(3, 5..12, 60), commit(0, 30..45, 50)], [35, 40]);
+        assert_eq!(cluster.missed[&0].recent.within(0..99).next(), Some(30..45), "older time is forgotten");
+    }
+}
