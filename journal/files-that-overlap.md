@@ -12,7 +12,7 @@ but does not move its middle. Within one tap, any overlap of over a second is re
 | Every overlapping pair must run together | Not built. One brief capture among many numbered taps would refuse them all. And a rotation whose clock steps back by a whole file has just one overlapping pair, which does run together. Instead, every other file must have its middle in the time of such a pair |
 | Never let shared traffic count between files that adjoin | Undone. It refused `tap1` and `tap2` with an offset of about their length, which 0.6.0 corrects. It holds only for names that differ in a date |
 
-**Cost.** More `NAME=`. Of 140 generated taps' files, with three seeds each, none was refused with 24 or more connections in all, and five of six sets with 2 to 21.
+**Cost.** More `NAME=`. Of 15 generated sets of 140 taps' files, three were refused: those with only 12 to 21 connections in 30 s.
 A [step back among a file's last 64 frames](bugs/step-at-the-end-of-a-file.md) is refused too, since it has the bytes of strays at the end of another tap's capture.
 
 **Not changed.** The needless gaps of [light links](bugs/rotations-of-light-links.md) and [short files](bugs/short-files-of-a-rotation.md). A missing file gives the same bytes, and it is the connection's own tap that may lack packets.
