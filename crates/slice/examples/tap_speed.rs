@@ -35,6 +35,7 @@ fn main() -> anyhow::Result<()> {
     let traffic = Traffic::new(&argument(1, "full,duration=8s").parse()?);
     let step_us = argument(2, "2000").parse::<u64>()? * 1000;
     let mut feed = Feed::new(Sharding::new(rand::random(), argument(3, "1024").parse()?), step_us);
+    feed.set_tunnel_depth(1);
     let (wrapping, mut wrapped) = (argument(4, "plain"), Wrapped::default());
     let (mut tap, mut block, mut totals) = (traffic.tap(0), Block::default(), Totals::default());
     let (mut sent, mut more) = (0, true);

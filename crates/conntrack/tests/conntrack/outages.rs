@@ -125,6 +125,28 @@ fn a_connection_remembers_an_outage_far_older_than_the_deltas() {
 }
 
 #[test]
+fn skipped_tunnels_mark_only_one_way_records_of_their_time_also_after_failovers() {
+    let mut shard = Shard::new();
+    let [mut one_way, mut two_way, mut later] = [1, 2, 3].map(|port| Endpoints::new(port, 7));
+    shard.feed(&at_one_tap(two_way.establish(START_US, MS)));
+    for second in 1..100 {
+        let now_us = START_US + second * SECOND;
+        if second < 30 {
+            shard.tracker.declare_skipped_tunnels(now_us..now_us + 1);
+        }
+        let data = [one_way.data(now_us), two_way.data(now_us + 1)];
+        shard.feed(&at_one_tap(data.into_iter().chain((second > 60).then(|| later.data(now_us + 2)))));
+        if second % 17 == 0 {
+            shard.fail_over();
+        }
+    }
+    let mut records = shard.finish(START_US + 200 * SECOND).to_vec();
+    records.sort_by_key(|record| record.first_seen_us);
+    let reasons = records.iter().map(|record| Vec::from_iter(record.partial_reasons.iter()));
+    assert_eq!(Vec::from_iter(reasons), [vec![], vec![PartialReason::SkippedTunnel], vec![]]);
+}
+
+#[test]
 fn a_key_that_is_never_silent_gives_whole_records_again_after_an_outage() {
     let outage = START_US + SECOND..START_US + 2 * SECOND;
     let mut shard = Shard::new();
