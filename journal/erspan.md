@@ -21,6 +21,19 @@ and agents share. The switch's clock gives only each frame's delay beyond the fa
 A missing number is a gap, like a drop that a capture reports. A switch may leave the number or the timestamp constant, so both must move to be believed, and the clock must keep
 pace within a factor of four.
 
+## Result and cost
+696,178 generated packets of 17,142 connections, of which a quarter were delayed by up to 3 ms. CPU is that of `analyze --threads 1`, three runs on a busy machine.
+
+| mirror | release | reordered | retransmissions | RTT samples | CPU, s |
+|---|---|--:|--:|--:|--:|
+| none: the packets as they were | both | 685 | 3,985 | 21,127 | 0.31–0.50 |
+| type II | 0.6.0 | 63,645 | 3,983 | 10,838 | 0.59–0.71 |
+| | new | 685 | 3,981 | 4,545 | 0.73–1.01 |
+| type III, 100 ns | 0.6.0 | 63,737 | 3,995 | 10,614 | 0.41–0.60 |
+| | new | 685 | 3,985 | 21,127 | 0.69–1.00 |
+
+With type III every record equals the undelayed one. The two files that do this have 388 lines.
+
 ## Not known
 No real switch's mirror was at hand: every test is of made-up frames. Several counters under one session ID are provided for by reasoning, at the cost of one gap for each.
 

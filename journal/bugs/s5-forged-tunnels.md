@@ -26,6 +26,14 @@ In any other tunnel the parser walks on without changing its state, and gives on
 | The home address only with a list | A capture of one mobile connection gave two one-way records. It now counts as one layer, and so does its routing header. |
 | Refuse at a tenth, whatever the frames hold | It refused a mirror of both sides of an access concentrator, whose plain half has every packet. Before a refusal the tap is read once more, and copies do not count. |
 
+## Cost
+With ports, the watch for dark tunnels and [ERSPAN](../erspan.md), `src` grew by 1,467 lines. `tap_speed`, three alternating runs on a busy machine with 0.1% of its time stolen, in ns a packet:
+
+| | 0.6.0 | new |
+|---|--:|--:|
+| plain | 162–171 | 141–166 |
+| GTP-U | 201–224 | 217–252 |
+
 ## What is left
 - A connection whose packets take an unnamed tunnel only at times has `gaps` and no mark. The operator is told of the tunnel.
 - Clock alignment still looks into every tunnel when there is no list. A stranger can misdate their own plain connections just as well.
