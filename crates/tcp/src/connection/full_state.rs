@@ -99,8 +99,10 @@ impl FullState {
         let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
         pair.sender.follow_jumps(segment, ack_jumps && !is_copy, pair.peer);
-        if counted.repeats > counted_before.repeats {
-            pair.note_repeats(segment, counted.repeats - counted_before.repeats, next_before);
+        let is_retransmission = counted.retransmissions > counted_before.retransmissions;
+        let repeats = counted.repeats.saturating_sub(counted_before.repeats);
+        if is_retransmission || repeats > 0 {
+            pair.note_resent(segment, repeats, next_before);
         }
         if !is_copy {
             pair.note_dsack(segment);
@@ -118,7 +120,6 @@ impl FullState {
             // The server has answered after all, so the reset was someone else's.
             pair.rtt.forget(pair.side.other());
         }
-        let is_retransmission = counted.retransmissions > counted_before.retransmissions;
         if is_retransmission {
             pair.note_retransmission(segment);
         }
@@ -184,7 +185,8 @@ impl PairMut<'_> {
                 || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
             peer_lacks_sack: peer.lacks_sack(),
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
-
+            peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),
+            was_resent: segment.span() > 0 && sender.stream.has_resent(segment),
             peer_had_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
             handshake_retried: [sender, peer].iter().any(|side| {
                 side.seen & (SeenFlags::SYN_UNTIMED | SeenFlags::QUICK_RETRY) == SeenFlags::SYN_UNTIMED

@@ -115,8 +115,14 @@ impl Cause {
 }
 
 impl Overtaken {
-    /// `None` unless a segment's timestamp or IP ID is older than the newest.
-    pub(super) fn of(segment: &Segment, newest: &StreamFront, rtt: Estimate) -> Option<Overtaken> {
+    /// `None` unless a segment's timestamp or IP ID is older than the newest. It `may_be_original` if its bytes have
+    /// been retransmitted into a hole.
+    pub(super) fn of(
+        segment: &Segment,
+        newest: &StreamFront,
+        rtt: Estimate,
+        may_be_original: bool,
+    ) -> Option<Overtaken> {
         let rtt_us = match rtt {
             Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us,
             Estimate::Unknown => u32::MAX,
@@ -138,11 +144,12 @@ impl Overtaken {
         }
         // A delayed first transmission is behind by at least one IP ID for each segment that followed it. So
         // is a retransmission that reuses its ID, which is the likelier of the two unless the round trip is
-        // short.
+        // short or an original is missing.
         let segments_behind = (newest.next - segment.end()).checked_div(segment.len)?;
         match ids_behind.checked_sub(segments_behind) {
             None => (ids_behind <= NEAR_IDS).then_some(Overtaken::Briefly),
-            Some(more) => (more <= NEAR_IDS && rtt_us < LONG_HOLD_US).then_some(Overtaken::ByARoundTrip),
+            Some(more) => (more <= NEAR_IDS && (may_be_original || rtt_us < LONG_HOLD_US))
+                .then_some(Overtaken::ByARoundTrip),
         }
     }
 }

@@ -86,7 +86,9 @@ impl SequenceCounters {
 
         let old_bytes = coverage.repeated.saturating_add(coverage.filled).min(segment.len);
         self.repeated_bytes = self.repeated_bytes.saturating_add(coverage.repeated_bytes(segment).into());
-        let overtaken = context.newest.and_then(|newest| Overtaken::of(segment, &newest, context.rtt));
+        let may_be_original = context.was_resent && self.retransmissions_into_holes() > 0;
+        let overtaken =
+            context.newest.and_then(|newest| Overtaken::of(segment, &newest, context.rtt, may_be_original));
         let is_acked = context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack));
         let cause = match coverage.opener {
             _ if coverage.is_probe => return,
@@ -95,7 +97,8 @@ impl SequenceCounters {
                 let segments = context.mss.segments_in(coverage.repeated_bytes(segment));
                 // A delayed original repeats the bytes of its own retransmission, which has been counted
                 // already.
-                let is_original = overtaken == Some(Overtaken::ByARoundTrip)
+                let is_original = may_be_original
+                    && overtaken == Some(Overtaken::ByARoundTrip)
                     && self.retransmissions_into_holes() >= segments;
                 add(&mut self.repeats, segments);
                 // No timer is this short, so such a SYN was sent before the one ahead of it reached the tap. A
@@ -126,7 +129,11 @@ impl SequenceCounters {
                 // Clocks and path lengths differ between taps, so their relative order proves nothing.
                 _ if in_order_here => return,
                 Some(cause) => cause,
-                None => Cause::by_age(segment, &opener, context.rtt, self.reordered > 0),
+                None => match Cause::by_age(segment, &opener, context.rtt, self.reordered > 0) {
+                    // The receiver has these bytes, so they were not lost.
+                    Cause::Retransmitted if is_acked && context.clocks_agree => Cause::Unknown,
+                    cause => cause,
+                },
             },
             None => return,
         };

@@ -2,13 +2,14 @@
 //!
 //! A D-SACK says which bytes arrived twice. That makes a retransmission of those bytes spurious, and says nothing of
 //! any other: the network may have duplicated them. So a direction remembers its latest repeats until they are reported.
-//! It remembers reports too, since a fast clock shows them before their repeats.
+//! It remembers reports too, since a fast clock shows them before their repeats, and retransmissions into holes, whose
+//! originals may yet come.
 
 use crosstap_packet::{Flags, Marks, Segment};
 
 use crate::connection::{PairMut, SeenFlags};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
-use crate::stored::{Stored, stored_struct};
+use crate::stored::{Reader, Stored, stored_struct};
 
 /// No search covers more runs than this.
 const MAX_RUNS: usize = 256;
@@ -17,7 +18,7 @@ const MAX_REPORT_DELAY_US: u32 = 3_000_000;
 /// Stands in for the length of a D-SACK above a hole, which the slices of releases up to 0.6.0 lack.
 const FULL_SEGMENT_BYTES: u32 = 1_460;
 
-/// The repeats that no D-SACK has reported, and the reports of no repeat, oldest first.
+/// The retransmissions that no D-SACK has reported, and the reports of no repeat, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Unmatched {
     runs: Vec<Run>,
@@ -25,20 +26,38 @@ pub struct Unmatched {
     forgotten: Option<SeqNumber>,
 }
 
-/// Adjoining segments of one size that were repeated, or bytes that were reported.
+/// Adjoining segments of one size that were retransmitted, or bytes that were reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Run {
     start: SeqNumber,
     end: SeqNumber,
     /// Its segments, or the bytes of a report.
     count: u32,
-    is_report: bool,
+    kind: Kind,
     /// When it was first found acknowledged.
     acked_us: Option<ShortTime>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Repeat,
+    Report,
+    /// A retransmission into a hole. Its D-SACK takes nothing from the loss behind the taps.
+    Fill,
+}
+
+impl Stored for Kind {
+    fn put(&self, out: &mut Vec<u8>) {
+        (*self as u8).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Kind> {
+        [Kind::Repeat, Kind::Report, Kind::Fill].get(usize::from(u8::get(input)?)).copied()
+    }
+}
+
 stored_struct!(Unmatched { runs, forgotten });
-stored_struct!(Run { start, end - start, count, is_report, acked_us });
+stored_struct!(Run { start, end - start, count, kind, acked_us });
 
 impl Run {
     fn len(&self) -> u64 {
@@ -61,8 +80,12 @@ impl Run {
         ]
     }
 
+    fn overlaps(&self, start: SeqNumber, end: SeqNumber) -> bool {
+        self.end.is_after(start) && end.is_after(self.start)
+    }
+
     fn is_continued_by(&self, next: &Run) -> bool {
-        (self.end, self.is_report, self.acked_us) == (next.start, next.is_report, None)
+        (self.end, self.kind, self.acked_us) == (next.start, next.kind, None)
             && self.len() * u64::from(next.count) == next.len() * u64::from(self.count)
     }
 }
@@ -76,13 +99,18 @@ impl Unmatched {
         self.runs.capacity() * size_of::<Run>()
     }
 
+    pub(super) fn has_resent(&self, segment: &Segment) -> bool {
+        self.runs.iter().any(|run| run.kind != Kind::Report && run.overlaps(segment.seq(), segment.end()))
+    }
+
     /// Takes in a run. Returns how many repeated segments are now known to have been reported, and whether a part of
     /// a report may be of repeats that were given up.
     fn add(&mut self, mut new: Run) -> (u32, bool) {
         let (mut reported, mut is_unsure) = (0u32, false);
         while new.count > 0 {
             let overlapping = self.runs.iter().enumerate().filter(|(_, old)| {
-                old.is_report != new.is_report && old.end.is_after(new.start) && new.end.is_after(old.start)
+                matches!((old.kind, new.kind), (Kind::Repeat, Kind::Report) | (Kind::Report, Kind::Repeat))
+                    && old.overlaps(new.start, new.end)
             });
             let Some((at, &old)) = overlapping.min_by_key(|(_, old)| old.start.later(new.start) - new.start)
             else {
@@ -91,14 +119,15 @@ impl Unmatched {
             let (start, end) = (old.start.later(new.start), old.end.earlier(new.end));
             let ([old_head, of_old, old_tail], [head, of_new, tail]) =
                 (old.split(start, end), new.split(start, end));
-            reported = reported.saturating_add(if new.is_report { of_old.count } else { of_new.count });
+            reported =
+                reported.saturating_add(if new.kind == Kind::Report { of_old.count } else { of_new.count });
             self.runs.splice(at..=at, [old_head, old_tail].into_iter().filter(|run| run.count > 0));
             is_unsure |= self.keep(head);
             new = tail;
         }
         is_unsure |= self.keep(new);
         let excess = self.runs.len().saturating_sub(MAX_RUNS);
-        for oldest in self.runs.drain(..excess).filter(|run| !run.is_report) {
+        for oldest in self.runs.drain(..excess).filter(|run| run.kind == Kind::Repeat) {
             self.forgotten = Some(self.forgotten.map_or(oldest.end, |end| end.later(oldest.end)));
         }
         (reported, is_unsure)
@@ -113,7 +142,7 @@ impl Unmatched {
             }
             _ => self.runs.push(run),
         }
-        run.is_report && self.forgotten.is_some_and(|end| end.is_after(run.start))
+        run.kind == Kind::Report && self.forgotten.is_some_and(|end| end.is_after(run.start))
     }
 
     /// Drops the runs that nothing will match any more. Where no acknowledgements are seen, that is all of them.
@@ -131,14 +160,16 @@ impl Unmatched {
 }
 
 impl PairMut<'_> {
-    /// Takes in a segment of which `repeats` have just been counted. `next` is where its stream stood before.
+    /// Takes in a segment that has just been counted as so many `repeats`, or else as a retransmission into a hole. `next`
+    /// is where its stream stood before.
     #[cold]
-    pub fn note_repeats(&mut self, segment: &Segment, repeats: u32, next: SeqNumber) {
-        if segment.flags.any(Flags::SYN) {
+    pub fn note_resent(&mut self, segment: &Segment, repeats: u32, next: SeqNumber) {
+        if segment.flags.any(Flags::SYN) || !next.is_after(segment.seq()) {
             return;
         }
         let (start, end) = (segment.seq(), segment.end().earlier(next));
-        let run = Run { start, end, count: repeats, is_report: false, acked_us: None };
+        let kind = if repeats > 0 { Kind::Repeat } else { Kind::Fill };
+        let run = Run { start, end, count: repeats.max(1), kind, acked_us: None };
         let (reported, _) = self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
         self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
     }
@@ -160,7 +191,7 @@ impl PairMut<'_> {
         if bytes <= 1 && !self.peer.has(SeenFlags::FIN) {
             return;
         }
-        let run = Run { start, end: start + bytes, count: bytes, is_report: true, acked_us: None };
+        let run = Run { start, end: start + bytes, count: bytes, kind: Kind::Report, acked_us: None };
         let (reported, is_unsure) = self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
         self.sender
             .stream

@@ -218,7 +218,7 @@ fn both_paths_agree_while_the_timing_tap_has_shown_only_a_syn_and_copies() {
 /// The fast path serves up to three taps in series, and the general path more.
 #[test]
 fn a_further_tap_in_series_changes_nothing() {
-    // Every tap misses segment 1, which is acknowledged, and sent again much later.
+    // Every tap misses segment 1, which is acknowledged, and comes much later. It may have been sent again or held up.
     let mut sent = after_handshake([data(50.0, 0), data(52.0, 2), ack(62.0, 3), data(1_500.0, 1)]);
     sent.extend((3..14).map(|index| data(f64::from(index) * 100.0, index)));
     for further in 0..4 {
@@ -231,6 +231,7 @@ fn a_further_tap_in_series_changes_nothing() {
         }
         let direction = record(&sightings).c2s;
         let found = (direction.packets, direction.bytes, direction.gaps, direction.retransmissions);
-        assert_eq!(found, (16, 1_400, Some(0), Some(1)), "{further} further taps");
+        assert_eq!(direction.unclassified, Some(1), "{further} further taps");
+        assert_eq!(found, (16, 1_400, Some(0), Some(0)), "{further} further taps");
     }
 }

@@ -234,18 +234,18 @@ fn a_40_gbit_connection_is_exact_across_wraps_and_clock_offsets() {
 
 #[test]
 fn a_little_loss_leaves_nothing_on_the_heap() {
-    // A repeat is remembered until it is reported, or the stream has left it behind.
-    let report = ack(310.0, 2).sacking(1_100, 1_200, Marks::DSACK);
-    let bulk = |ms, at: u32| client(ms, "A", 1_200 + at * 300_000, 5_000, 300_000);
-    let rest =
-        [data(50.0, 1), data(90.0, 0), data(300.0, 1), report, data(600.0, 0), bulk(700.0, 0), bulk(5e3, 1)];
+    // A retransmission is remembered until it is reported, or the stream has left it behind.
+    let report = ack(310.0, 1).sacking(1_000, 1_100, Marks::DSACK);
+    let bulk = |ms, at: u32| client(ms, "A", 1_300 + at * 300_000, 5_000, 300_000);
+    let rest = [data(50.0, 0), data(300.0, 0), report, data(400.0, 2), data(440.0, 1), ack(450.0, 3)];
+    let rest = rest.into_iter().chain([bulk(700.0, 0), bulk(5e3, 1)]);
     let sightings = after_handshake(rest);
     let mut connection = Connection::open(A, &sightings[0].segment, &RULES);
     let heap = sightings[1..].iter().map(|sighting| {
         connection.observe(sighting.tap, &sighting.segment, &RULES);
         connection.heap_bytes() > 0
     });
-    assert_eq!(heap.collect::<Vec<_>>(), [false, false, true, false, true, false, true, true, false]);
+    assert_eq!(heap.collect::<Vec<_>>(), [false, false, false, true, false, true, true, true, true, false]);
 }
 
 fn c2s_of_linux(rest: impl IntoIterator<Item = Sighting>) -> Direction {
@@ -315,17 +315,11 @@ fn a_skipped_ip_id_with_another_explanation_is_no_loss() {
 fn an_original_that_its_retransmission_overtook_is_reordered() {
     let stamped = [data(50.0, 1).stamped(50, 0), data(90.0, 0).stamped(90, 0), data(91.0, 0).stamped(49, 0)];
     assert_eq!(causes(&c2s(stamped))[..4], [1, 1, 0, 0]);
-    let mut counted = after_handshake([
-        data(50.0, 0).id(10),
-        data(51.0, 2).id(12),
-        data(90.0, 1).id(13),
-        data(130.0, 1).id(11),
-    ]);
-    // Over a long round trip, it is a second retransmission by a stack that repeats its IDs.
-    assert_eq!(causes(&record(&counted).c2s)[..4], [2, 0, 0, 1]);
-    let start_us = counted[0].segment.time_us;
-    counted.iter_mut().for_each(|s| s.segment.time_us = start_us + (s.segment.time_us - start_us) / 1_000);
-    assert_eq!(causes(&record(&counted).c2s)[..4], [1, 1, 0, 0]);
+    let counted = [data(50.0, 0).id(10), data(51.0, 2).id(12), data(90.0, 1).id(13), data(130.0, 1).id(11)];
+    assert_eq!(causes(&c2s(counted)), [1, 1, 0, 0, 0]);
+    // Where no original is missing, it is a retransmission by a stack that repeats its IDs.
+    let repeated = [data(50.0, 0).id(10), data(51.0, 1).id(11), data(52.0, 2).id(12), data(130.0, 1).id(11)];
+    assert_eq!(causes(&c2s(repeated)), [1, 0, 0, 0, 1]);
 }
 
 #[test]

@@ -20,4 +20,5 @@ mod script;
 mod taps;
 mod timing;
 mod transfer;
+mod transmissions;
 mod variations;

@@ -11,10 +11,10 @@ const D: TapId = 3;
 const OFFSETS_MS: [f64; 5] = [0.0, -3.0, 30.0, -120.0, 120.0];
 
 /// The taps that the client's and the server's packets pass: one tap, one for each, and two in series.
-const LAYOUTS: [[&[TapId]; 2]; 3] = [[&[A], &[A]], [&[A], &[C]], SERIES];
+pub const LAYOUTS: [[&[TapId]; 2]; 3] = [[&[A], &[A]], [&[A], &[C]], SERIES];
 const SERIES: [&[TapId]; 2] = [&[A, C], &[C, A]];
 
-fn route<'a>(layout: [&'a [TapId]; 2], packet: &Packet) -> &'a [TapId] {
+pub fn route<'a>(layout: [&'a [TapId]; 2], packet: &Packet) -> &'a [TapId] {
     layout[usize::from(!packet.is_clients())]
 }
 
@@ -33,12 +33,12 @@ fn with_hops(sighting: Sighting, more: i8) -> Sighting {
     sighting.with(|segment| segment.ttl = segment.ttl.wrapping_add_signed(-more))
 }
 
-fn volume(direction: &Direction) -> (u64, u64, Option<u32>) {
+pub fn volume(direction: &Direction) -> (u64, u64, Option<u32>) {
     (direction.packets, direction.bytes, direction.retransmissions)
 }
 
 /// Before, between and after the taps.
-fn losses(direction: &Direction) -> [Option<u32>; 3] {
+pub fn losses(direction: &Direction) -> [Option<u32>; 3] {
     [direction.lost_before_tap, direction.lost_between_taps, direction.lost_after_tap]
 }
 

@@ -8,14 +8,10 @@ use super::{
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::fit::timestamps::SAME_CLOCK;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
-use crate::sequence::{
-    Ack, Context, LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, Stream, TICK_US,
-};
+use crate::sequence::{Ack, Context, LONG_HOLD_US, Stream};
 
 /// So many repeats show whether they are the rule.
 const TELLING_REPEATS: u32 = 32;
-/// So many packets show whether their IP IDs count.
-const TELLING_IDS: u64 = 4;
 
 /// One vantage's latest packet, and what else tells a copy from a retransmission.
 pub struct LatestPacket<'a> {
@@ -42,6 +38,8 @@ pub enum CopyPattern {
     Interleaved,
     /// The same, and earlier copies seem to have been counted as packets or retransmissions.
     Overlooked,
+    /// It is an old packet over again, and nothing says that others come twice.
+    Stray,
 }
 
 impl LatestPacket<'_> {
@@ -96,32 +94,6 @@ impl LatestPacket<'_> {
         self.sender.sample.is_free() && self.context.ack.is_none_or(|ack| segment.end().is_after(ack))
     }
 
-    /// Whether a repeat is the first transmission over again, as when a cell forwards its queue in a handover:
-    /// nothing asked for it, and it still has the timestamp or IP ID with which it was sent.
-    #[inline]
-    pub fn is_followed_by_old_packet(&self, segment: &Segment) -> bool {
-        let (sender, silence_us) = (self.sender, self.silence_us(segment));
-        if segment.len <= 1
-            || self.seen_span(segment) < segment.span()
-            || silence_us >= SURELY_RETRANSMITTED_US
-            || self.context.peer_repeats_ack
-            || self.is_older_than(segment)
-            || self.has_disorder()
-        {
-            return false;
-        }
-        if let Some(ts_val) = self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) {
-            // How much longer than the latest packet it took to reach the tap.
-            let held_us = (ts_val - segment.ts_val()).saturating_mul(TICK_US).saturating_add(silence_us);
-            return (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us);
-        }
-        // Some stacks retransmit with the old ID, but not so soon.
-        let segments_behind = (self.stream.next - segment.end()) / segment.len;
-        silence_us <= LATE_COPY_US
-            && sender.sightings >= TELLING_IDS
-            && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
-    }
-
     /// Picked up midway, the vantage shows a pure ACK behind its highest. It was overtaken, or is a late mirror's copy.
     #[inline]
     pub fn is_followed_by_old_ack(&self, segment: &Segment) -> bool {
@@ -147,7 +119,7 @@ impl LatestPacket<'_> {
     }
 
     /// How far a segment's IP ID is behind the latest packet's, if it is. A random one says nothing unless it is the same.
-    fn ids_behind(&self, segment: &Segment) -> Option<u16> {
+    pub(super) fn ids_behind(&self, segment: &Segment) -> Option<u16> {
         let most = if self.sender.traits.ids_may_be_random() { 0 } else { MAX_IDS_APART };
         Some(self.fingerprint.ip_id.wrapping_sub(segment.ip_id))
             .filter(|&ids| segment.ip_id != 0 && ids <= most)
@@ -303,12 +275,9 @@ impl LatestPacket<'_> {
     /// Whether a repeat may be a delayed first transmission that its retransmission overtook. Without an IP
     /// ID, the two look like a packet and its copy.
     fn may_be_late_original(&self, segment: &Segment) -> bool {
-        segment.ip_id == 0 && segment.end() != self.stream.next && self.has_disorder()
-    }
-
-    fn has_disorder(&self) -> bool {
         let counters = self.stream.counters();
-        counters.reordered > 0 || counters.retransmissions_into_holes() > 0
+        let has_disorder = counters.reordered > 0 || counters.retransmissions_into_holes() > 0;
+        segment.ip_id == 0 && segment.end() != self.stream.next && has_disorder
     }
 }
 

@@ -1,7 +1,8 @@
 //! Copies at one tap, as a mirror port that watches several ports or VLANs delivers them.
 //!
 //! Most directions have none, so they remember only their latest packet, from which `discovery` finds the
-//! first copy. From then on, a [`DuplicateFilter`] keeps a list of recent packets.
+//! first copy. From then on, a [`DuplicateFilter`] keeps a list of recent packets. `transmission` knows the copies
+//! of single packets, which no mirror makes.
 //!
 //! A copy has its original's IP ID, and a retransmission usually has a new one. But IPv6 has no such field,
 //! and an IPv4 sender may give any ID to a packet that cannot be fragmented (RFC 6864, section 4.1). So the
@@ -10,6 +11,7 @@
 mod discovery;
 mod filter;
 mod recent;
+mod transmission;
 
 use crosstap_packet::{Marks, Segment};
 

@@ -8,7 +8,9 @@ use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber};
-use crate::sequence::{Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, fits_timer};
+use crate::sequence::{
+    Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, StreamFront, fits_timer,
+};
 
 /// The unit of a vantage's `lag`.
 const LAG_UNIT_US: u32 = 4_000;
@@ -332,6 +334,8 @@ impl HalfConnection {
         context: &Context,
     ) -> (Observation, bool) {
         let segment = sighting.segment;
+        // A mirror's copy that has been missed would pass for an overtaken packet.
+        let knows_order = !sighting.joins && !vantages.has_duplicates();
         let vantage = &mut vantages.list[sighting.at];
         if sighting.joins {
             // A vantage that joins at the start will see every event itself, so it counts from zero. A later
@@ -358,11 +362,16 @@ impl HalfConnection {
         // Keep-alives are recognised by the silence before them. The leading vantage's sighting has ended
         // that silence, so for its copy assume a long one.
         let silence_us = if vantage.missed > 0 { u32::MAX } else { context.silence_us };
+        let acks_are_timely = context.ack_is_timely;
         let context = Context {
-            ack_is_timely: context.ack_is_timely && timed,
+            ack_is_timely: acks_are_timely && timed,
             peer_lacks_sack: context.peer_lacks_sack && timed,
             silence_us,
-            newest: None,
+            newest: knows_order.then(|| StreamFront {
+                next: vantage.stream.next,
+                ts_val: (vantage.ts_val.0 != 0).then_some(vantage.ts_val),
+                ip_id: vantage.fingerprint.ip_id,
+            }),
             ..*context
         };
         vantage.stream.follow_jump_of(&self.stream, segment);
@@ -370,7 +379,11 @@ impl HalfConnection {
         self.seen |= SeenFlags::OVERFLOW.only_if(own.unsure);
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
         if SequenceCounters::concerns(segment, &own) {
-            vantage.stream.count(segment, &own, false, &context);
+            // A hole that is filled after its acknowledgement holds no loss, unless a tap ahead has counted that.
+            let owes_none =
+                vantage.stream.counters().retransmissions >= self.stream.counters().retransmissions;
+            let ack_is_timely = context.ack_is_timely || (acks_are_timely && own.repeated == 0 && owes_none);
+            vantage.stream.count(segment, &own, false, &Context { ack_is_timely, ..context });
             let repeated_before = self.stream.counters().repeated_bytes;
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
             new_bytes =

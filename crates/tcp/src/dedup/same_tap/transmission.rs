@@ -1,0 +1,102 @@
+//! Whether a repeat is an earlier transmission over again, where no list has the earlier one.
+//!
+//! A network duplicates a few packets, a loop brings them round again, and a cell forwards its queue in a handover.
+//! Such a copy keeps the headers that it was sent with. A retransmission is sent a round trip or more after its original,
+//! and has a cause: the receiver asked for it, or a timer ran out.
+
+use crosstap_packet::{Marks, Segment};
+
+use super::{COPY_US, LATE_COPY_US, LatestPacket, lacks_id_and_timestamp};
+use crate::connection::SeenFlags;
+use crate::rtt::Estimate;
+use crate::seq::SegmentExt;
+use crate::sequence::{LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, TICK_US};
+
+/// So many packets show whether their IP IDs count.
+const TELLING_IDS: u64 = 4;
+/// The newest segments of a stream, however short its flight.
+const FRONT_SEGMENTS: u32 = 8;
+
+impl LatestPacket<'_> {
+    #[inline]
+    pub fn is_followed_by_old_packet(&self, segment: &Segment) -> bool {
+        segment.len > 1
+            && self.seen_span(segment) == segment.span()
+            && self.silence_us(segment) < SURELY_RETRANSMITTED_US
+            && !self.is_older_than(segment)
+            && !self.may_follow_its_retransmission()
+            && (self.has_old_timestamp(segment)
+                || self.has_old_ip_id(segment)
+                || self.precedes_any_answer(segment)
+                || self.lacks_cause(segment))
+    }
+
+    /// Whether a mirror would have copied the handshake, so that a segment's copy is more likely a stray. If it is not,
+    /// the headers let each further copy be known too.
+    pub fn rules_out_mirror(&self, segment: &Segment) -> bool {
+        self.sender.has(SeenFlags::ANY_SYN)
+            && !self.sender.awaits_late_copy()
+            && !lacks_id_and_timestamp(segment)
+    }
+
+    /// A late original is as old as a copy, but has not been counted yet.
+    pub(super) fn may_follow_its_retransmission(&self) -> bool {
+        self.context.was_resent && self.stream.counters().retransmissions_into_holes() > 0
+    }
+
+    /// Whether it took much longer than the latest packet to reach the tap, on a path that keeps packets in order.
+    fn has_old_timestamp(&self, segment: &Segment) -> bool {
+        let Some(newest) = self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) else { return false };
+        // One that was asked for may have queued behind the latest packet.
+        let queued_us = if self.context.peer_repeats_ack { 0 } else { self.silence_us(segment) };
+        let held_us = (newest - segment.ts_val()).saturating_mul(TICK_US).saturating_add(queued_us);
+        (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us) && self.stream.counters().reordered == 0
+    }
+
+    /// Whether its IP ID is as far behind the latest as its first transmission's is.
+    fn has_old_ip_id(&self, segment: &Segment) -> bool {
+        let segments_behind = (self.stream.next - segment.end()) / segment.len;
+        // Some stacks retransmit with the old ID. But not with the old timestamp, nor so soon unless asked.
+        let is_believed = segment.marks.any(Marks::TIMESTAMPS)
+            || (!self.context.peer_repeats_ack && self.stream.counters().reordered == 0);
+        is_believed
+            && self.silence_us(segment) <= LATE_COPY_US
+            && self.sender.sightings >= TELLING_IDS
+            && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
+    }
+
+    /// Whether its original came under half a round trip ago. A retransmission can queue behind its original, but
+    /// then has a newer timestamp.
+    fn precedes_any_answer(&self, segment: &Segment) -> bool {
+        let Estimate::About(rtt_us) = self.context.rtt else { return false };
+        segment.marks.any(Marks::TIMESTAMPS)
+            && self
+                .sender
+                .sample
+                .age_of_earlier(segment)
+                .is_some_and(|age_us| age_us.max(TICK_US) < rtt_us / 2)
+    }
+
+    /// Whether nothing has asked for it, and no timer would begin with it. The taps may have missed the request, so it
+    /// must also be too near the front for a round trip to have passed.
+    fn lacks_cause(&self, segment: &Segment) -> bool {
+        let context = self.context;
+        let is_bare = !segment.marks.any(Marks::TIMESTAMPS) && self.ids_behind(segment).is_none();
+        let has_resent = self.sender.stream.counters().retransmissions > 0;
+        let behind = self.stream.next - segment.end();
+        let is_at_front = behind / segment.len < FRONT_SEGMENTS;
+        let is_outside_recovery = match context.ack {
+            Some(ack) if segment.end().is_after(ack) => {
+                // Each retransmission frees the RTT sample, and only new data takes it again.
+                let is_near_front =
+                    is_at_front || (segment.marks.any(Marks::TIMESTAMPS) && behind < segment.end() - ack);
+                is_near_front && (!has_resent || !self.sender.sample.is_free())
+            }
+            // The sender may have yet to hear of this acknowledgement.
+            _ => is_at_front && !has_resent && !is_bare && !context.peer_has_asked,
+        };
+        is_outside_recovery
+            && self.is_repeated_without_cause(segment)
+            && self.silence_us(segment) <= if is_bare { COPY_US } else { LATE_COPY_US }
+    }
+}
