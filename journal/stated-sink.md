@@ -37,6 +37,11 @@ About 950 lines in `crates/node` guessed among these, outside the simulator.
 - Seeds 3000002 and 3000181 stuck once the simulator drove the check. Its model counted the only voter of two nodes as cut off from "all other voters", so that node never reached the sink, and could not vouch for the other.
   The model now asks whether it reaches the other node. The wait is real and meant: a node that starts publishes nothing until another can read its mark.
 
+## Checked
+`other-sink`, `outbox-full` and the four `sink-` scenarios of the fault test pass unchanged, in a release build, two at a time on three cores, with under 0.1% steal.
+An earlier run of a debug build, three at a time, passed only `other-sink`: the leader changed every few seconds and commits fell behind, by all signs for want of processor time.
+Without the check of the id in `PublishedTo`, the simulator's moves lose records.
+
 ## Still open
 - A directory that is swapped for a copy under all nodes, without `move-sink`, is accepted. What was published between the copy and the swap is only in the old one.
 - A ticket that is restored from a backup founds again, if the sink shows no marks.
