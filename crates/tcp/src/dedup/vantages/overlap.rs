@@ -57,7 +57,7 @@ impl Vantages {
     }
 
     /// Takes in a sighting that has just been scored, and returns whether it belongs to the overlap. Once the vantages
-    /// are in series, the overlap becomes copies.
+    /// are firmly in series, the overlap becomes copies.
     pub(super) fn note_overlap(
         &mut self,
         sighting: &PlacedSighting,
@@ -66,7 +66,9 @@ impl Vantages {
         sender: &mut HalfConnection,
     ) -> bool {
         if self.in_series() {
-            if let Some(overlap) = self.extras.as_ref().and_then(|extras| extras.overlap) {
+            if let Some(overlap) =
+                self.extras.as_ref().and_then(|extras| extras.overlap).filter(|_| self.series_score.is_firm())
+            {
                 self.take_back(overlap, sender);
             }
             return false;
@@ -87,19 +89,21 @@ impl Vantages {
     }
 
     fn take_back(&mut self, overlap: Overlap, sender: &mut HalfConnection) {
-        sender.stream.edit_counters(|counters| {
+        let lower = |counters: &mut SequenceCounters| {
             counters.retransmissions = counters.retransmissions.saturating_sub(overlap.retransmissions);
             counters.repeats = counters.repeats.saturating_sub(overlap.repeats);
             counters.spurious = counters.spurious.saturating_sub(overlap.spurious);
             counters.retransmitted_bytes =
                 counters.retransmitted_bytes.saturating_sub(overlap.retransmitted_bytes);
             counters.repeated_bytes = counters.repeated_bytes.saturating_sub(overlap.bytes);
-        });
+        };
+        sender.stream.edit_counters(lower);
         self.copies = self.copies.wrapping_add(overlap.packets.into());
         self.copied_bytes = self.copied_bytes.wrapping_add(overlap.bytes);
-        self.list
-            .iter_mut()
-            .for_each(|own| own.pending_copies = own.pending_copies.saturating_sub(overlap.packets));
+        for vantage in self.list.iter_mut().filter(|vantage| vantage.active) {
+            vantage.stream.edit_counters(lower);
+            vantage.pending_copies = vantage.pending_copies.saturating_sub(overlap.packets);
+        }
         self.edit_extras(|extras| extras.overlap = None);
     }
 }

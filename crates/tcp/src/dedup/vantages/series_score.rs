@@ -42,6 +42,11 @@ impl SeriesScore {
         self.0 <= MATCH - MISSED_SYN
     }
 
+    /// Whether it takes more than one chance match to explain the score.
+    pub(super) fn is_firm(self) -> bool {
+        self.0 >= 2 * MATCH
+    }
+
     #[inline]
     pub(super) fn is_proof(self) -> bool {
         self.0 >= PROOF
