@@ -32,12 +32,16 @@ retransmissions of 3, where 80ce08a3 had 223.
 - **Repeats are taken back** if the vantages turn out to be in series, and a vantage that skips nothing no longer lowers the score.
 - **Repeats alone weigh less than a round trip** in ordering two taps. With the TTL they had outvoted it, and a proxy makes both.
   A short connection on a slow clock had no round trip, so its latest packet is now timed.
+- **A series that one direction has proved holds for the other's bare ACKs.** Sampled ones look sprayed. Their error in `packets` fell from 23,987 to 3,956.
 - **Sprayed layers are marked** where no TTL bounds their copies.
 
 ## What failed
 - *No penalty for any vantage that carries on in sequence.* An old route on a late clock does so too, and runs into its own retransmission.
   Two tests failed. It now takes a first match.
 - *Weak signs at a tap with two vantages.* Both TTLs ended on one vantage, for an error of 35,022 retransmissions. There only the headers count.
+- *Taking repeats back at the first sign of a series.* The lab captures and the made-up uploads passed. New captures of sprayed Linux TCP did not: a chance
+  match took real retransmissions with it, and their error rose from 12 to 17. Waiting for the score of two matches gives 13. With that and the other changes since the table,
+  a sampled mirror before a full one has 211.
 - *The handover rule beside a known mirror, in series.* It took a real retransmission in the lab's late mirror for a copy.
 
 ## What the headers leave open
@@ -45,5 +49,5 @@ A bare repeat with a lower TTL that nothing asked for is a loop's copy or a retr
 by one, the new first is the old second. A proxy in one direction only looks like an upstream tap whose retransmissions were lost.
 
 ## Cost
-`crates/tcp/src` grew by 311 lines, so the aim of no more code was missed. The fast path runs 0.9% more instructions, by callgrind on one pass of the
+`crates/tcp/src` grew by about 335 lines, so the aim of no more code was missed. The fast path runs 0.9% more instructions, by callgrind on one pass of the
 `cost` example. The machine was too busy to time that.

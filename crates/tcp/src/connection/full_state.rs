@@ -73,7 +73,7 @@ impl FullState {
             let is_late = pair.was_answered_long_ago(tap, segment, first_us, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
-        let context = Context { rtt, ..pair.context(segment, first_us, rules) };
+        let context = Context { rtt, ..pair.context(tap, segment, first_us, rules) };
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
@@ -163,7 +163,7 @@ impl FullState {
 
 impl PairMut<'_> {
     #[inline]
-    fn context(&self, segment: &Segment, first_us: ShortTime, rules: &Rules) -> Context {
+    fn context(&self, tap: TapId, segment: &Segment, first_us: ShortTime, rules: &Rules) -> Context {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
         let silence_us = segment.short_time() - sender.last_us;
@@ -187,6 +187,7 @@ impl PairMut<'_> {
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
             peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),
             was_resent: segment.span() > 0 && sender.stream.has_resent(segment),
+            peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),
             peer_had_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
             handshake_retried: [sender, peer].iter().any(|side| {
                 side.seen & (SeenFlags::SYN_UNTIMED | SeenFlags::QUICK_RETRY) == SeenFlags::SYN_UNTIMED

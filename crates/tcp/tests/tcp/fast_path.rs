@@ -131,6 +131,19 @@ fn both_paths_agree_on_lossy_traffic_at_many_taps() {
 }
 
 #[test]
+fn both_paths_agree_when_ttls_change() {
+    for (seed, mut rng) in seeds() {
+        let (mut sent, mut ttls) = (conversation(&mut rng), [60; 2]);
+        for Sighting { segment, .. } in &mut sent {
+            let ttl = &mut ttls[segment.sender as usize];
+            *ttl = if rng.random_bool(0.05) { rng.random_range(57..63) } else { *ttl };
+            segment.ttl = *ttl;
+        }
+        compare_paths([Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat(), seed);
+    }
+}
+
+#[test]
 fn both_paths_agree_on_short_connections() {
     for (seed, mut rng) in seeds() {
         for _ in 0..8 {

@@ -307,3 +307,20 @@ fn another_ttl_beyond_a_firewall_that_shifts_the_numbers_changes_no_count() {
         assert_eq!(counts(record), counts(with_more_hops(0)), "{upload:?} {offset_ms}");
     }
 }
+
+#[test]
+fn the_acks_that_a_sampled_mirror_shows_count_once() {
+    for ((upload, offset_ms), sampled) in cases(&[]).flat_map(|case| [A, C].map(|tap| (case.clone(), tap))) {
+        let (upload, mut sent) = (Upload { burst: 40, rtt_ms: 130.0, ..upload }, [0u32; 2]);
+        let record = seen(&upload, offset_ms, |packet| {
+            let count = &mut sent[usize::from(packet.is_clients())];
+            *count += 1;
+            let mut sightings = packet.along(route(SERIES, packet), 2);
+            sightings.retain(|own| own.tap != sampled || count.is_multiple_of(5));
+            sightings
+        });
+        // Of 64 samples, the first may come before the data has proved the series.
+        let packets = record.s2c.packets;
+        assert!(packets.abs_diff(321) <= 8, "{upload:?} {offset_ms} {sampled}: {packets}");
+    }
+}

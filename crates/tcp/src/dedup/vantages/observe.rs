@@ -151,7 +151,7 @@ impl HalfConnection {
         }
         let (was_in_series, repeats_before) =
             (vantages.in_series() && !sighting.joins, vantages.list[at].repeats());
-        let overlaps = vantages.update_series_score(&sighting, self);
+        let overlaps = vantages.update_series_score(&sighting, self, context);
         let counted_before = self.stream.counters();
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
         let (mut observed, counted) = if vantages.in_series() && !joins_in_front {

@@ -5,7 +5,7 @@
 //! is behind brings something that no other has seen. One match is not proof, since a retransmission that
 //! takes another route repeats bytes too.
 
-use crosstap_packet::{Flags, Marks};
+use crosstap_packet::{Flags, Marks, TapId};
 
 use super::ack_evidence::AckEvidence;
 use super::observe::PlacedSighting;
@@ -13,7 +13,7 @@ use super::{Vantage, Vantages};
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
-use crate::sequence::{Ack, LONG_HOLD_US};
+use crate::sequence::{Ack, Context, LONG_HOLD_US};
 use crate::stored::{Reader, Stored};
 
 /// What the score gains when a packet looks like the copy of one that another vantage has seen.
@@ -64,12 +64,19 @@ impl Stored for SeriesScore {
 }
 
 impl Vantages {
+    /// Whether these two taps, and no others, are in series for good.
+    pub fn proves_series(&self, one: TapId, other: TapId) -> bool {
+        self.series_score.is_proof()
+            && matches!(&self.list[..], [first, second] if [[one, other], [other, one]].contains(&[first.tap, second.tap]))
+    }
+
     /// Scores a sighting. If that turns the vantages from parallel to series, it prepares their streams.
     /// Returns whether it belongs to the [overlap](super::overlap).
     pub(super) fn update_series_score(
         &mut self,
         sighting: &PlacedSighting,
         sender: &mut HalfConnection,
+        context: &Context,
     ) -> bool {
         if self.series_score.is_proof() {
             return false;
@@ -93,6 +100,8 @@ impl Vantages {
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn => PROOF,
+            // The ACKs at a sampled mirror look like a share of sprayed ones.
+            _ if context.peer_proves_series && segment.span() == 0 && !joins && self.list.len() == 2 => PROOF,
             _ if self.shows_same_packet(sighting, carries_on, match_score) => score.max(0) + 2 * MATCH,
             0 if sighting.is_new() && sighting.was_behind && !joins && !sees_all => {
                 score.saturating_sub(1).max(LEAST)
