@@ -23,6 +23,7 @@ segment sizes, so a duplicate that the network made cancelled the loss of other 
 | Late copies of bare packets are awaited only at a tap that has shown one, with any number of copies for a timestamp | Behind late mirrors the error in retransmissions rose from 187 to 787, and to 188 without these two. |
 | A mirror's first copies may repeat without limit, like a loop's | Behind late mirrors the error in bytes rose from 51,844 to 57,556. |
 | Taps in series judge overtaking behind a known mirror too | The error in `reordered` rose from 19 to 22. |
+| Ignore a one-byte report until a FIN has been seen | A fast clock shows the report first. In new captures of Linux the error in `lost_after_tap` rose from 9 to 25. |
 | Forget a run one window behind the stream | A D-SACK can trail by two flights. |
 
 The list holds 256 runs. Sixteen were not tried: a burst that loses every other segment would pass that in one round trip.
@@ -35,4 +36,4 @@ queued behind it. An original after its retransmission has those of a loss and a
 
 **Cost.** A direction that retransmits holds about 250 bytes until its stream has moved 256 KiB, and 3.6 s have passed since the acknowledgement.
 
-**Lines.** `tcp` gains about 330, against the aim of none.
+**Lines.** `tcp` gains about 375, against the aim of none.

@@ -187,8 +187,8 @@ impl PairMut<'_> {
             Some(bytes) => block.min(bytes),
             None => block.min(FULL_SEGMENT_BYTES),
         };
-        // A one-byte keep-alive draws a D-SACK too.
-        if bytes <= 1 && !self.peer.has(SeenFlags::FIN) {
+        // A one-byte keep-alive draws a D-SACK too. One of a byte that has yet to be shown may be a FIN's.
+        if bytes <= 1 && !self.peer.has(SeenFlags::FIN) && self.peer.stream.next.is_after(start) {
             return;
         }
         let run = Run { start, end: start + bytes, count: bytes, kind: Kind::Report, acked_us: None };

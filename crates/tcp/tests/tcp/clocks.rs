@@ -9,7 +9,11 @@ fn transfer(headers: Headers) -> Vec<Sighting> {
     let sent_ms = |index: u32| 50.0 + 25.0 * f64::from(index);
     let rest =
         (0..200).flat_map(|index| [data(sent_ms(index), index), ack(sent_ms(index) + 10.0, index + 1)]);
-    dressed(after_handshake(rest), headers)
+    let mut sent = dressed(after_handshake(rest), headers);
+    for at in 1..sent.len() {
+        sent[at].segment.ts_ecr = sent[at - 1].segment.ts_val;
+    }
+    sent
 }
 
 fn is_ambiguous(sightings: &[Sighting]) -> bool {
@@ -46,5 +50,24 @@ fn a_retransmission_that_a_fast_clock_shows_first_is_no_late_copy() {
         let mut sightings = in_series(&sent, |_| -5.0);
         sightings.retain(|own| own.tap != C || !(45.0..50.0).contains(&own.ms()));
         assert!(!is_ambiguous(&sightings), "{headers:?}");
+    }
+}
+
+#[test]
+fn answers_that_another_tap_shows_long_before_their_questions_mark_the_record() {
+    for headers in ALL_HEADERS {
+        let sent = transfer(headers);
+        // From the handshake on or picked up midway, and shorter or longer than the error.
+        for part in [0..9, 0..sent.len(), 3..9, 3..sent.len()] {
+            for (error_ms, is_marked) in [(0.0, false), (-480.0, false), (-700.0, true), (-3e3, true)] {
+                let found = is_ambiguous(&shifted(&sent[part.clone()], B, error_ms));
+                assert_eq!(found, is_marked, "{headers:?}, {part:?}, {error_ms} ms");
+            }
+        }
+        // The client's acknowledgement of the SYN-ACK shows a late clock at the server's tap.
+        assert!(is_ambiguous(&shifted(&sent, B, 3e3)), "{headers:?}");
+        let slew =
+            |own: &Sighting| own.later(if own.tap == A { (own.ms() - 1_000.0).max(0.0) / 3.0 } else { 0.0 });
+        assert!(is_ambiguous(&Vec::from_iter(sent.iter().map(slew))), "{headers:?}");
     }
 }

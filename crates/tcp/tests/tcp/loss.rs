@@ -406,6 +406,23 @@ fn a_dsack_above_a_hole_reports_as_many_segments_as_it_is_long() {
 }
 
 #[test]
+fn a_dsack_may_be_stamped_before_the_segment_or_fin_that_it_reports() {
+    for (flags, len) in [("A", 100), ("FA", 100), ("FA", 0)] {
+        let sent = |ms| client(ms, flags, 1_000, 5_000, len);
+        let end = 1_000 + len + u32::from(flags == "FA");
+        let answer = server(160.0, "A", 5_000, end, 0);
+        let rest = [sent(50.0), sent(150.0), answer, answer.later(1.0).sacking(1_000, end, Marks::DSACK)];
+        for (headers, offset_ms) in
+            ALL_HEADERS.into_iter().flat_map(|headers| [(headers, -50.0), (headers, -250.0)])
+        {
+            let c2s = record(&shifted(&dressed(after_handshake(rest), headers), B, offset_ms)).c2s;
+            let found = (c2s.spurious_retransmissions, c2s.lost_after_tap);
+            assert_eq!(found, (Some(1), Some(0)), "{flags} {len} {headers:?} {offset_ms}");
+        }
+    }
+}
+
+#[test]
 fn a_dsack_of_repeats_that_there_was_no_room_for_marks_the_record() {
     let flight = |ms: f64, step| (0..1_000).step_by(step).map(move |at| data(ms + f64::from(at) / 100.0, at));
     let is_marked = |at: u32| {
