@@ -24,6 +24,7 @@ segment sizes, so a duplicate that the network made cancelled the loss of other 
 | A mirror's first copies may repeat without limit, like a loop's | Behind late mirrors the error in bytes rose from 51,844 to 57,556. |
 | Taps in series judge overtaking behind a known mirror too | The error in `reordered` rose from 19 to 22. |
 | Ignore a one-byte report until a FIN has been seen | A fast clock shows the report first. In new captures of Linux the error in `lost_after_tap` rose from 9 to 25. |
+| Take a D-SACK from whichever sighting counts as a packet | Both taps in series can take a duplicate ACK for a copy: that error was still 17. The tap that times the direction is listened to. |
 | Forget a run one window behind the stream | A D-SACK can trail by two flights. |
 
 The list holds 256 runs. Sixteen were not tried: a burst that loses every other segment would pass that in one round trip.
@@ -35,5 +36,7 @@ from 171 to 175. At taps in series the error in `reordered` falls from 12 to 0.
 queued behind it. An original after its retransmission has those of a loss and a needless second try.
 
 **Cost.** A direction that retransmits holds about 250 bytes until its stream has moved 256 KiB, and 3.6 s have passed since the acknowledgement.
+The `cost` example's lossy connections, of 690 sightings on average, have 236 bytes on the heap for 0.6.0's 106, and 132 encoded for 104. At one tap a
+packet takes 27 ns for 24 to 25, in two runs each on a busy machine. These figures include the other changes to `tcp` since that release.
 
 **Lines.** `tcp` gains about 375, against the aim of none.

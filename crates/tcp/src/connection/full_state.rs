@@ -94,7 +94,9 @@ impl FullState {
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
         let timed_silence_us = segment.short_time() - pair.sender.last_timed_us();
-        let copies_before = pair.sender.copies();
+        let copied_bytes =
+            |sender: &HalfConnection| sender.vantages.as_ref().map_or(0, |own| own.copied_bytes);
+        let (copies_before, copied_bytes_before) = (pair.sender.copies(), copied_bytes(pair.sender));
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
@@ -102,9 +104,17 @@ impl FullState {
         let is_retransmission = counted.retransmissions > counted_before.retransmissions;
         let repeats = counted.repeats.saturating_sub(counted_before.repeats);
         if is_retransmission || repeats > 0 {
-            pair.note_resent(segment, repeats, next_before);
+            // Offload can merge it with a mirror's copy of the segment before.
+            let head = copied_bytes(pair.sender).wrapping_sub(copied_bytes_before) as u32;
+            let start = segment.seq() + if head < segment.len { head } else { 0 };
+            pair.note_resent(segment, start..segment.end().earlier(next_before), repeats);
         }
-        if !is_copy {
+        // Of taps in series, each may take a duplicate ACK for the other's copy. So one of them is listened to.
+        let is_shared_out = || {
+            pair.sender.has_parallel_taps()
+                || !pair.sender.vantages.as_ref().is_some_and(|own| own.in_series())
+        };
+        if segment.marks.any(Marks::DSACK) && (observed.timed || (!is_copy && is_shared_out())) {
             pair.note_dsack(segment);
         }
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);

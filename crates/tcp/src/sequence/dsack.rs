@@ -5,7 +5,9 @@
 //! It remembers reports too, since a fast clock shows them before their repeats, and retransmissions into holes, whose
 //! originals may yet come.
 
-use crosstap_packet::{Flags, Marks, Segment};
+use std::ops::Range;
+
+use crosstap_packet::{Flags, Segment};
 
 use crate::connection::{PairMut, SeenFlags};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
@@ -140,6 +142,8 @@ impl Unmatched {
             Some(last) if last.is_continued_by(&run) => {
                 (last.end, last.count) = (run.end, last.count.saturating_add(run.count));
             }
+            // Most directions need room for only one.
+            None => self.runs = vec![run],
             _ => self.runs.push(run),
         }
         run.kind == Kind::Report && self.forgotten.is_some_and(|end| end.is_after(run.start))
@@ -160,24 +164,23 @@ impl Unmatched {
 }
 
 impl PairMut<'_> {
-    /// Takes in a segment that has just been counted as so many `repeats`, or else as a retransmission into a hole. `next`
-    /// is where its stream stood before.
+    /// Takes in the part of a segment that has just been counted as so many `repeats`, or else as a retransmission
+    /// into a hole.
     #[cold]
-    pub fn note_resent(&mut self, segment: &Segment, repeats: u32, next: SeqNumber) {
-        if segment.flags.any(Flags::SYN) || !next.is_after(segment.seq()) {
+    pub fn note_resent(&mut self, segment: &Segment, Range { start, end }: Range<SeqNumber>, repeats: u32) {
+        if segment.flags.any(Flags::SYN) || !end.is_after(start) {
             return;
         }
-        let (start, end) = (segment.seq(), segment.end().earlier(next));
         let kind = if repeats > 0 { Kind::Repeat } else { Kind::Fill };
         let run = Run { start, end, count: repeats.max(1), kind, acked_us: None };
         let (reported, _) = self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
         self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
     }
 
-    /// Takes in a segment that is no copy, for its D-SACK.
-    #[inline]
+    /// Takes in one sighting of a segment with a D-SACK.
+    #[cold]
     pub fn note_dsack(&mut self, segment: &Segment) {
-        if !segment.marks.any(Marks::DSACK) || self.sender.has(SeenFlags::FALSE_SACK) {
+        if self.sender.has(SeenFlags::FALSE_SACK) {
             return;
         }
         let (start, block) = (segment.sack_start(), segment.sack_end() - segment.sack_start());

@@ -163,6 +163,17 @@ fn a_copy_may_be_merged_with_a_segment_that_fills_a_hole() {
 }
 
 #[test]
+fn a_retransmission_that_is_merged_with_a_copy_is_reported_by_its_own_dsack() {
+    let report = ack(310.0, 2).sacking(1_100, 1_200, Marks::DSACK);
+    let rest = [data(50.0, 0), data(50.01, 1), data(300.0, 0), data(300.01, 1), report];
+    let sent = dressed(after_handshake(rest), Headers::Ids);
+    let frames = sent[..5].iter().flat_map(|sighting| [*sighting, sighting.later(0.001)]);
+    let frames = frames.chain([sent[5], merged(&sent[5], 2).later(0.001), sent[6], sent[7]]);
+    let c2s = record(&frames.collect::<Vec<_>>()).c2s;
+    assert_eq!([c2s.retransmissions, c2s.spurious_retransmissions, c2s.lost_after_tap], [2, 1, 1].map(Some));
+}
+
+#[test]
 fn late_copies_may_trail_by_thousands_of_packets_and_by_varying_times() {
     for headers in [Headers::Ids, Headers::Timestamps] {
         let sent = upload(2_000, headers);

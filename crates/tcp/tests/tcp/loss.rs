@@ -422,6 +422,18 @@ fn a_dsack_may_be_stamped_before_the_segment_or_fin_that_it_reports() {
     }
 }
 
+/// Each tap has yet to show an acknowledgement that the other has, so either sighting of the D-SACK may be that one.
+#[test]
+fn a_dsack_counts_once_though_both_taps_in_series_await_copies() {
+    let report = ack(410.0, 2).sacking(1_100, 1_200, Marks::DSACK);
+    let sent =
+        [data(50.0, 0), ack(60.0, 1), data(100.0, 1), ack(110.0, 2), ack(300.0, 2), data(400.0, 1), report];
+    let sent = after_handshake(sent.into_iter().chain([data(420.0, 2), ack(430.0, 3)]));
+    let behind = sent.iter().filter(|own| own.tap == B && own.ms() != 300.0).map(|own| own.routed(C, -100.0));
+    let c2s = record(&Vec::from_iter(sent.iter().copied().chain(behind))).c2s;
+    assert_eq!((c2s.spurious_retransmissions, c2s.lost_after_tap), (Some(1), Some(0)));
+}
+
 #[test]
 fn a_dsack_of_repeats_that_there_was_no_room_for_marks_the_record() {
     let flight = |ms: f64, step| (0..1_000).step_by(step).map(move |at| data(ms + f64::from(at) / 100.0, at));
