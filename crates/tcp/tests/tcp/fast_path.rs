@@ -221,6 +221,13 @@ fn both_paths_agree_on_acknowledgements_far_behind_the_stream() {
 }
 
 #[test]
+fn both_paths_agree_on_a_copy_below_a_gap() {
+    const SEED: u64 = 9_327;
+    let mut rng = StdRng::seed_from_u64(SEED);
+    (0..2).for_each(|_| _ = compare_paths(random::sightings(&mut rng), SEED));
+}
+
+#[test]
 fn both_paths_agree_while_the_timing_tap_has_shown_only_a_syn_and_copies() {
     const SEED: u64 = 145_914;
     let rng = &mut StdRng::seed_from_u64(SEED);
