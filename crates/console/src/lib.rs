@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod assets;
+mod metrics;
 mod period;
 
 use std::convert::Infallible;
@@ -62,7 +63,9 @@ impl Console {
             TcpListener::bind(listen).await.map_err(|error| ConsoleError::Listen(listen, error))?;
         let address = listener.local_addr().map_err(|error| ConsoleError::Listen(listen, error))?;
         let secret = password.map_or_else(Secret::random_token, Secret::Password);
-        let (root, mut router) = (secret.root(), api::routes(sink, status).merge(assets::routes()));
+        let root = secret.root();
+        let mut router =
+            metrics::routes(sink.clone()).merge(api::routes(sink, status)).merge(assets::routes());
         if root != "/" {
             router = Router::new().nest(&root, router);
         }

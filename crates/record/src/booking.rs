@@ -17,6 +17,8 @@ pub struct Booking<'a> {
     pub taps: [&'a [TapId]; 2],
     /// `None` if no tap was missing. What has [`PartialScope::OwnTaps`] is left out of the reports' rates.
     pub scope: Option<PartialScope>,
+    /// See [`Record::is_attempt`].
+    pub is_attempt: bool,
     /// Counts the connection.
     pub counted: Option<Opening>,
     /// Takes back the count of an attempt that has got further, in the minute and the rows in which it was made.
@@ -48,6 +50,7 @@ impl<'a> Booking<'a> {
             server: record.server,
             taps: [&record.c2s.taps, &record.s2c.taps],
             scope: None,
+            is_attempt: record.is_attempt(),
             counted: None,
             replaced: None,
             traffic: Default::default(),

@@ -19,6 +19,7 @@ mod report;
 mod table;
 pub mod text;
 mod time;
+mod traffic;
 mod view;
 
 pub use community_id::community_id;
@@ -29,3 +30,4 @@ pub use query::{By, Kind, Query};
 pub use report::{ReportError, report};
 pub use table::Table;
 pub use time::{TimeRange, parse_time};
+pub use traffic::{Traffic, TrafficRow, latest_traffic};

@@ -62,6 +62,19 @@ pub fn is_much(left_out: u64, used: u64) -> bool {
     left_out.saturating_mul(MOST_LEFT_OUT - 1) > used
 }
 
+/// Whether what is left out keeps the row from speaking for the whole.
+pub fn leaves_out_much(aggregate: &Aggregate) -> bool {
+    is_biased("established_pct", aggregate)
+}
+
+/// The connections of which `asymmetric_pct` is a share.
+pub fn answered(aggregate: &Aggregate) -> u64 {
+    [Path::Symmetric, Path::Asymmetric, Path::OneWay]
+        .iter()
+        .map(|&path| aggregate.paths[path as usize].get())
+        .sum()
+}
+
 /// Whether the column is a rate or a mean, of a remainder that is too small to speak for the whole.
 fn is_biased(column: &str, aggregate: &Aggregate) -> bool {
     let connections = is_much(aggregate.left_out.get(), aggregate.connections());
@@ -147,7 +160,7 @@ impl Routes {
         let partial_others = other_taps(aggregate).saturating_sub(one_way.get() + no_reply.get());
         Routes {
             asymmetric: paths(Path::Asymmetric),
-            answered: paths(Path::Symmetric) + paths(Path::Asymmetric) + paths(Path::OneWay),
+            answered: answered(aggregate),
             open_others: open(Path::Symmetric, partial_others + aggregate.may_be_two_way.get()).min(others),
             open_one_way,
             open_no_reply: open(Path::NoReply, no_reply.get()),

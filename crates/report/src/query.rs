@@ -59,6 +59,11 @@ pub struct Query {
     /// Only the way between two taps in series (loss and rtt)
     #[arg(long, value_name = "UPSTREAM>DOWNSTREAM", value_parser = parse_link)]
     pub link: Option<String>,
+    // Keeps scans and floods out of the rates. Off, since a report hides nothing unasked. Turn it on for loss, RTT and
+    // asymmetry. The gain is in journal/traffic-alerts.md.
+    /// Only connections whose handshake neither failed nor was refused
+    #[arg(long)]
+    pub established: bool,
     /// Only the first N rows
     #[arg(long, value_name = "N")]
     pub limit: Option<usize>,

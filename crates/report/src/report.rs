@@ -6,7 +6,7 @@ use crosstap_export::Problem;
 use crosstap_export::layout::{MINUTE_US, minutes_text};
 use crosstap_export::summary::{Absence, Aggregate, NO_NAME, Scope, Summary, Wanted};
 use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::Feeds;
@@ -19,7 +19,7 @@ use crate::time::now_us;
 use crate::view::{NO_KEY, View};
 use crate::{By, Kind, Query, Table, load};
 
-const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
+pub(crate) const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
 
 /// The most minutes that are read to learn when gaps began.
 const TRACED_MINUTES: usize = 30;
@@ -77,7 +77,13 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
     let mut missing = MissingTaps::within(range.clone());
     let (mut rows, mut ends_with_traffic, mut last_minute) = (Vec::new(), false, 0);
-    let read = load::each_minute(sink, range.clone(), wanted).try_for_each(|(minute, mut summary)| {
+    let read = load::each_minute(sink, range.clone(), wanted).err_into().try_for_each(|(minute, mut summary)| {
+        // Links have only ever held established connections.
+        if query.established && !is_of_links && !summary.keep_established() {
+            return std::future::ready(Err(ReportError::Question(
+                "summaries before version 4 do not tell established connections apart; ask for a later range, or the records",
+            )));
+        }
         ends_with_traffic = minute + 1 == range.end && has_traffic(&summary);
         last_minute = minute;
         missing.add(minute, &summary);
@@ -99,7 +105,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         }
         std::future::ready(Ok(()))
     });
-    let ((), found) = futures::try_join!(read, inspect(sink, range.clone(), Source::Summaries))?;
+    let ((), found) = futures::try_join!(read, inspect(sink, range.clone(), Source::Summaries).err_into())?;
     moves.check()?;
     if !ends_with_traffic {
         look_ahead(sink, range.end, &mut missing).await?;
@@ -167,7 +173,11 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
 }
 
 /// Gives the finder the minutes before a range. What is wrong with their files is no problem of the range's.
-async fn look_back(sink: &Sink, minutes: Range<u64>, finder: &mut DeadLinkFinder) -> Result<(), SinkError> {
+pub(crate) async fn look_back(
+    sink: &Sink,
+    minutes: Range<u64>,
+    finder: &mut DeadLinkFinder,
+) -> Result<(), SinkError> {
     let wanted = Wanted { links: true, ..SMALLEST };
     let add = |(minute, summary): (u64, Summary)| {
         finder.add(minute, &summary);
@@ -203,7 +213,7 @@ async fn trace_gaps(sink: &Sink, missing: &mut MissingTaps) -> Result<(), SinkEr
     Ok(())
 }
 
-fn has_traffic(summary: &Summary) -> bool {
+pub(crate) fn has_traffic(summary: &Summary) -> bool {
     !summary.tables.aggregates(Scope::Tap).rows().is_empty()
 }
 

@@ -59,14 +59,15 @@ impl<'a> View<'a> {
 
     /// The rows that pass the filters.
     pub fn aggregates(self) -> impl Iterator<Item = &'a (Key, Aggregate)> {
-        self.summary.tables.aggregates(self.scope).rows().iter().filter(move |&&((first, second), _)| {
-            match self.scope {
-                Scope::Total => true,
-                Scope::Tap => self.is_wanted_tap(first),
-                Scope::Pair => self.is_wanted_tap(first) || self.is_wanted_tap(second),
-                Scope::Site => self.passes(&self.query.site, first),
-                Scope::Group => self.passes(&self.query.group, first),
-            }
+        let rows = self.summary.tables.aggregates(self.scope).rows().iter();
+        let rows =
+            rows.filter(move |(_, row)| !self.query.established || row.established != Default::default());
+        rows.filter(move |&&((first, second), _)| match self.scope {
+            Scope::Total => true,
+            Scope::Tap => self.is_wanted_tap(first),
+            Scope::Pair => self.is_wanted_tap(first) || self.is_wanted_tap(second),
+            Scope::Site => self.passes(&self.query.site, first),
+            Scope::Group => self.passes(&self.query.group, first),
         })
     }
 
@@ -111,7 +112,7 @@ impl<'a> View<'a> {
     }
 
     /// What missing taps may have kept out of a row. A minute's row has no key, and stands for what the query names.
-    fn hidden(self, key: Key) -> Hidden {
+    pub fn hidden(self, key: Key) -> Hidden {
         let [first, second] = self.names(key);
         let mut missing = self.missing.names_and_sites();
         let is_blind = match self.scope {

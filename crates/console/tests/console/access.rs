@@ -25,7 +25,7 @@ async fn without_a_password_it_answers_only_as_localhost() {
 #[tokio::test]
 async fn without_a_password_every_path_needs_the_token_in_the_printed_address() {
     let (server, other) = (Server::start(None, None).await, Server::start(None, None).await);
-    for path in ["", "app.js", "api/records", "api/report/loss", "api/status", "api/sink"] {
+    for path in ["", "app.js", "api/records", "api/report/loss", "api/status", "api/sink", "metrics"] {
         for (root, expected) in
             [(server.address_and_root().1, 200), (other.address_and_root().1, 403), ("", 403)]
         {

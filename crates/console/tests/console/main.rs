@@ -1,5 +1,6 @@
 mod access;
 mod browser;
 mod doubts;
+mod metrics;
 mod pages;
 mod server;

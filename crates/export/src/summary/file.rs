@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
-    Aggregate, Count, FeedDrops, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names, SCOPES, Scope,
-    Segments, Summary, Table, Tables, Wanted,
+    Aggregate, Count, Established, FeedDrops, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names,
+    SCOPES, Scope, Segments, Summary, Table, Tables, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -52,14 +52,15 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
 }
 
 impl Extended for Aggregate {
-    type More = Count;
+    type More = (Count, Established);
 
-    fn more(&self) -> Count {
-        self.may_be_two_way
+    fn more(&self) -> Self::More {
+        (self.may_be_two_way, self.established)
     }
 
-    fn with(self, more: Option<Count>) -> Aggregate {
-        Aggregate { may_be_two_way: more.unwrap_or_default(), ..self }
+    fn with(self, more: Option<Self::More>) -> Aggregate {
+        let (may_be_two_way, established) = more.unwrap_or((Count(0), Established::unknown()));
+        Aggregate { may_be_two_way, established, ..self }
     }
 }
 

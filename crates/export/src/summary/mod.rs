@@ -5,6 +5,7 @@
 
 mod absence;
 mod drops;
+mod established;
 mod file;
 mod links;
 mod rows;
@@ -20,6 +21,7 @@ use std::sync::Arc;
 pub use absence::Absence;
 pub(crate) use absence::Gaps;
 pub use drops::{Drops, FeedDrops};
+pub use established::Established;
 pub use file::{TapHealth, commit_file, covers, drops_file, health_file, summary_path};
 pub use links::{LinkStats, Segments, Stops};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
@@ -108,6 +110,18 @@ impl Tables {
 }
 
 impl Summary {
+    /// Takes failed handshakes out of every row. Returns whether all rows could tell them apart.
+    pub fn keep_established(&mut self) -> bool {
+        let Tables { aggregates, servers, .. } = &mut self.tables;
+        let rows = aggregates.iter_mut().flat_map(|table| &mut table.rows).map(|(_, row)| row);
+        let mut is_known = true;
+        for row in rows.chain(servers.rows_mut().map(|(_, row)| row)) {
+            row.keep_established();
+            is_known &= !row.established.is_unknown;
+        }
+        is_known
+    }
+
     pub fn merge(&mut self, other: &Summary) {
         let ids: Vec<NameId> = other.names.list.iter().map(|name| self.names.id(name)).collect();
         let own = |id| ids.get(id as usize).copied().unwrap_or(NO_NAME);

@@ -5,6 +5,8 @@ use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path, RttTerms,
 use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use super::Established;
+
 /// Merging is commutative and associative, so files can be combined in any grouping.
 pub trait Merge: Default {
     fn merge(&mut self, other: &Self);
@@ -98,6 +100,9 @@ pub struct Aggregate {
     /// stored [after the row](super::file::Extended), and not for servers.
     #[serde(skip)]
     pub may_be_two_way: Count,
+    /// It is stored after the row too.
+    #[serde(skip)]
+    pub established: Established,
 }
 
 /// Of the connections in `handshakes` and `paths`, those whose packets a missing tap may have hidden.
@@ -156,9 +161,10 @@ impl Aggregate {
     pub(super) fn add_direction(&mut self, booking: &Booking, direction: usize) {
         let is_used = booking.scope != Some(PartialScope::OwnTaps);
         if is_used { &mut self.traffic } else { &mut self.left_out_traffic }.add(&booking.traffic[direction]);
+        self.established.add_direction(booking, direction);
     }
 
-    /// Merges the sums of one bare connection, `times` over. It has no RTT and is not partial.
+    /// Merges the sums of one bare connection, `times` over. It has no RTT, and is neither partial nor established.
     #[inline]
     pub(super) fn merge_times(&mut self, bare: &Aggregate, times: i64) {
         let add = |(own, other): (&mut Count, &Count)| own.add(other.0 * times);
@@ -170,6 +176,7 @@ impl Aggregate {
 
     #[inline(always)]
     fn count(&mut self, opening: &Opening, scope: Option<PartialScope>, sign: i64) {
+        self.established.count(opening, scope, sign);
         if let Some(scope) = scope {
             self.partial.add(sign);
             if scope == PartialScope::OwnTaps {
@@ -205,6 +212,7 @@ impl Merge for Aggregate {
         self.rtt_max_us = self.rtt_max_us.max(other.rtt_max_us);
         self.has_version_1 |= other.has_version_1;
         self.may_be_two_way.merge(&other.may_be_two_way);
+        self.established.merge(&other.established);
     }
 }
 

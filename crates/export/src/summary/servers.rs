@@ -9,7 +9,7 @@ use std::sync::LazyLock;
 use crosstap_record::{Handshake, Traffic};
 use serde::{Deserialize, Serialize};
 
-use super::{Aggregate, Merge};
+use super::{Aggregate, Established, Merge};
 
 /// The most rows that a worker holds for a minute, and that a file has.
 const WRITTEN_ROWS: usize = 1024;
@@ -138,19 +138,30 @@ impl Servers {
     }
 
     pub(super) fn encode(&self) -> postcard::Result<Vec<u8>> {
-        if self.rows.len() <= WRITTEN_ROWS {
-            return postcard::to_extend(self, Vec::new());
+        if self.rows.len() > WRITTEN_ROWS {
+            let mut written = self.clone();
+            written.limit(WRITTEN_ROWS);
+            return written.encode();
         }
-        let mut written = self.clone();
-        written.limit(WRITTEN_ROWS);
-        postcard::to_extend(&written, Vec::new())
+        let table = postcard::to_extend(self, Vec::new())?;
+        self.rows
+            .iter()
+            .try_fold(table, |out, server| postcard::to_extend(&server.aggregate.established, out))
     }
 
-    /// A version 1 file has no bytes for this table.
+    /// A version 1 file has no bytes for this table. Since version 4, each row's [`Established`] follows it.
     pub(super) fn add_encoded(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        if !bytes.is_empty() {
-            self.merge(&postcard::from_bytes(bytes)?);
+        if bytes.is_empty() {
+            return Ok(());
         }
+        let (mut table, mut rest): (Servers, _) = postcard::take_from_bytes(bytes)?;
+        for (_, row) in table.rows_mut() {
+            (row.established, rest) = match rest {
+                [] => (Established::unknown(), rest),
+                _ => postcard::take_from_bytes(rest)?,
+            };
+        }
+        self.merge(&table);
         Ok(())
     }
 

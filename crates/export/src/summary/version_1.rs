@@ -54,6 +54,7 @@ impl From<AggregateV1> for Aggregate {
             rtt_max_us: old.rtt_max_us,
             has_version_1: true,
             may_be_two_way: Count(0),
+            established: super::Established::unknown(),
         }
     }
 }

@@ -127,6 +127,7 @@ fn measures(kind: Kind) -> String {
     columns.join(", ")
 }
 
+const ESTABLISHED: &str = "handshake IN ('complete', 'inferred', 'midstream')";
 const BOTH: &str = "SELECT *, true AS c, true AS s";
 const BY_TAP: &str = "SELECT *, list_contains(c2s_taps, tap) AS c, list_contains(s2c_taps, tap) AS s
     FROM (SELECT *, unnest(list_distinct(c2s_taps || s2c_taps)) AS tap FROM records)";
@@ -204,6 +205,12 @@ async fn every_report_equals_duckdb_on_the_records() {
         ("--by pair", BY_PAIR, "c2s_tap, s2c_tap,", "true"),
         ("--by pair --tap dc2-tap02", BY_PAIR, "c2s_tap, s2c_tap,", "'dc2-tap02' IN (c2s_tap, s2c_tap)"),
         ("--by group", BY_GROUP, "\"group\",", "true"),
+        ("--by total --established", &all, "", ESTABLISHED),
+        ("--by minute --established", &all, "minute,", ESTABLISHED),
+        ("--by tap --established", BY_TAP, "tap,", ESTABLISHED),
+        ("--by site --established", BY_SITE, "site,", ESTABLISHED),
+        ("--by pair --established", BY_PAIR, "c2s_tap, s2c_tap,", ESTABLISHED),
+        ("--by group --established", BY_GROUP, "\"group\",", ESTABLISHED),
         ("--by minute --group business", BY_GROUP, "minute,", "\"group\" = 'business'"),
     ];
     let kinds = [Kind::Asymmetry, Kind::Loss, Kind::Rtt, Kind::Handshakes];
@@ -214,7 +221,9 @@ async fn every_report_equals_duckdb_on_the_records() {
             format!("SELECT {keys} {} FROM ({rows}) r WHERE {condition} GROUP BY ALL", measures(kind));
         format!("SELECT list(answer) AS rows FROM ({select}) answer;")
     };
-    let answers = duckdb.query(&(preamble(&fixture) + &asked.iter().map(select).collect::<String>()));
+    // All of them would be too long for one command line.
+    let ask = |some: &[_]| duckdb.query(&(preamble(&fixture) + &some.iter().map(select).collect::<String>()));
+    let answers = Vec::from_iter(asked.chunks(questions.len()).flat_map(ask));
     assert_eq!(answers.len(), asked.len());
     for ((kind, (line, ..)), answer) in asked.into_iter().zip(answers) {
         let actual = fixture.report(kind, &options(line)).await;

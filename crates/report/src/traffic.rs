@@ -1,0 +1,218 @@
+//! The figures of the latest finished minute, for monitoring. They are the reports' own cells, so the two agree.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crosstap_export::layout::{MINUTE_US, minute_of};
+use crosstap_export::summary::{Aggregate, Key, LinkStats, Scope, Summary, Wanted};
+use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
+use crosstap_timing::{DEFAULT_IDLE_TIMEOUT_US, SECOND};
+
+use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
+use crate::measures::{
+    Cells, Hidden, answered, count, failed_handshakes, forget_rates, leaves_out_much, measures,
+};
+use crate::missing::MissingTaps;
+use crate::report::{SMALLEST, has_traffic, look_back};
+use crate::text::Value;
+use crate::view::View;
+use crate::{By, Kind, Query, load};
+
+/// A minute's last connections are counted this long after its end.
+const COUNTED_WITHIN_US: u64 = DEFAULT_IDLE_TIMEOUT_US + SECOND;
+/// A sink whose latest minute is older than this is taken to have all that it will get.
+const FINISHED_AFTER_MINUTES: u64 = 5;
+
+/// The kinds of rows other than links, with the most rows of each. The busiest are kept.
+const PLACES: [(&str, Scope, usize); 4] = [
+    ("total", Scope::Total, 1),
+    ("tap", Scope::Tap, 500),
+    ("site", Scope::Site, 100),
+    ("group", Scope::Group, 200),
+];
+/// The dead and the lossiest are kept.
+const MOST_LINKS: usize = 1000;
+
+/// One minute's figures.
+pub struct Traffic {
+    pub end_us: u64,
+    /// The total, and then taps, sites and prefix groups.
+    pub places: Vec<TrafficRow>,
+    pub links: Vec<TrafficRow>,
+    /// For each kind of row, how many did not fit.
+    pub omitted: Vec<(&'static str, usize)>,
+}
+
+pub struct TrafficRow {
+    /// What the row stands for.
+    pub labels: Vec<(&'static str, String)>,
+    cells: Cells,
+    /// None of its traffic is known to be missing.
+    is_whole: bool,
+}
+
+impl TrafficRow {
+    fn new(
+        labels: Vec<(&'static str, String)>,
+        mut cells: Cells,
+        is_whole: bool,
+        minute: &Minute,
+    ) -> TrafficRow {
+        if minute.lacks_files {
+            forget_rates(&mut cells);
+        }
+        TrafficRow { labels, cells, is_whole: is_whole && !minute.lacks_files && !minute.is_at_an_end }
+    }
+
+    /// One of the reports' columns, or `whole`, `dead`, `answered`, `failed` or `all_packets`. `None` if it is unknown,
+    /// which a zero is unless the row is whole.
+    pub fn figure(&self, column: &str) -> Option<f64> {
+        if column == "whole" {
+            return Some(self.is_whole.into());
+        }
+        match self.cells.iter().find(|(name, _)| *name == column)?.1 {
+            Value::Flag(flag) => return Some(flag.into()),
+            Value::Number(number) => Some(number as f64),
+            Value::Decimal(number) => Some(number),
+            _ => None,
+        }
+        .filter(|&number| number != 0.0 || self.is_whole)
+    }
+}
+
+/// Reads the latest minute that is finished at `now_us`. `None` if there is none yet.
+pub async fn latest_traffic(sink: &Sink, now_us: u64) -> Result<Option<Traffic>, SinkError> {
+    let Some((number, is_last)) = finished_minute(sink, now_us).await? else { return Ok(None) };
+    let looked_back = number.saturating_sub(LOOK_BACK_MINUTES)..number;
+    let mut finder = DeadLinkFinder::at(now_us);
+    let (summary, before, found, ()) = futures::try_join!(
+        read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
+        load::latest_before(sink, number, SMALLEST),
+        inspect(sink, looked_back.start..number + 1, Source::Summaries),
+        look_back(sink, looked_back, &mut finder),
+    )?;
+    finder.add(number, &summary);
+    finder.doubt(found.doubtful);
+    let minute = Minute {
+        start_us: number * MINUTE_US,
+        lacks_files: finder.first_doubtful(&(number..number + 1)).is_some(),
+        is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
+    };
+    let (query, missing) = (&Query::default(), &MissingTaps::in_minute(number, &summary));
+    let [dead_links, doubted_links] = &finder.finish(query).map(|mut links| {
+        links.retain(|dead| dead.overlaps(minute.start_us, minute.start_us + MINUTE_US));
+        links
+    });
+    let (kind, by, scope) = (Kind::Loss, By::Link, Scope::Total);
+    let view = View { summary: &summary, kind, by, scope, query, missing, dead_links, doubted_links };
+
+    let (mut places, mut omitted) = (Vec::new(), Vec::new());
+    for (by, scope, most) in PLACES {
+        let view = View { scope, ..view };
+        let mut rows = Vec::from_iter(view.aggregates());
+        // The taps of `analyze` have no site.
+        rows.retain(|(key, _)| scope == Scope::Total || view.text(key.0) != Value::Null);
+        rows.sort_by_cached_key(|(key, row)| (Reverse(row.traffic.sum("packets")), view.names(*key)));
+        omitted.push((by, rows.len().saturating_sub(most)));
+        places.extend(rows.into_iter().take(most).map(|(key, row)| minute.place(view, by, *key, row)));
+    }
+    let mut links = minute.links(view);
+    omitted.push(("link", links.len().saturating_sub(MOST_LINKS)));
+    links.truncate(MOST_LINKS);
+    Ok(Some(Traffic { end_us: minute.start_us + MINUTE_US, places, links, omitted }))
+}
+
+/// Also returns whether the sink ends within that minute.
+///
+/// The leader's samples say how far the cluster has come. The wall clock would not do: while the cluster waits for a
+/// tap or replaces a node, a minute that is half written would read as a drop in traffic.
+async fn finished_minute(sink: &Sink, now_us: u64) -> Result<Option<(u64, bool)>, SinkError> {
+    let Some(latest) = load::latest_minute_us(sink).await?.map(minute_of) else { return Ok(None) };
+    let (mut reached_us, mut with_traffic) = (None, None);
+    for minute in (latest.saturating_sub(2)..=latest).rev() {
+        let summary = read_minute(sink, minute, SMALLEST).await?;
+        reached_us = reached_us.or(sampled_us(&summary));
+        with_traffic = with_traffic.or(has_traffic(&summary).then_some(minute));
+        let is_written = with_traffic == Some(minute) || !summary.sites.is_empty();
+        if is_written && reached_us >= Some((minute + 1) * MINUTE_US + COUNTED_WITHIN_US) {
+            return Ok(Some((minute, false)));
+        }
+    }
+    Ok(with_traffic
+        .filter(|_| latest + FINISHED_AFTER_MINUTES < minute_of(now_us))
+        .map(|minute| (minute, true)))
+}
+
+fn sampled_us(summary: &Summary) -> Option<u64> {
+    let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
+    samples.filter(|sample| !sample.is_opening()).map(|sample| sample.time_us).max()
+}
+
+struct Minute {
+    start_us: u64,
+    /// A summary is missing, damaged or abandoned.
+    lacks_files: bool,
+    /// The sink begins or ends with it, so it was watched only in part.
+    is_at_an_end: bool,
+}
+
+impl Minute {
+    fn place(&self, view: View, by: &'static str, key: Key, all: &Aggregate) -> TrafficRow {
+        let name = |id| view.name(id).unwrap_or_default().to_owned();
+        let mut labels = vec![("by", by.to_owned())];
+        labels.extend((view.scope != Scope::Total).then(|| (by, name(key.0))));
+        let site = view.summary.sites.get(&key.0).filter(|_| view.scope == Scope::Tap);
+        labels.extend(site.map(|&site| ("site", name(site))));
+
+        let has_retired = view.missing.has_retired();
+        let mut cells = vec![
+            ("all_packets", all.traffic.sum("packets").map_or(Value::Null, count)),
+            ("failed", count(failed_handshakes(all))),
+        ];
+        cells.extend(measures(Kind::Handshakes, all, has_retired));
+        if !all.established.is_unknown {
+            let mut established = all.clone();
+            established.keep_established();
+            cells.push(("answered", count(answered(&established))));
+            for kind in [Kind::Loss, Kind::Rtt, Kind::Asymmetry] {
+                cells.extend(measures(kind, &established, has_retired));
+            }
+        }
+        let is_whole = view.hidden(key) == Hidden::Nothing && !leaves_out_much(all);
+        TrafficRow::new(labels, cells, is_whole, self)
+    }
+
+    /// The dead ones first, and then by their loss.
+    fn links(&self, view: View) -> Vec<TrafficRow> {
+        let mut links = BTreeMap::from_iter(view.links().map(|row| (view.names(row.0), Some(row))));
+        for dead in view.dead_links {
+            links.entry(ends(dead)).or_default();
+        }
+        let is_among = |spells: &[DeadLink], own| spells.iter().any(|dead| ends(dead) == own);
+        let mut links = Vec::from_iter(links);
+        links.sort_by_cached_key(|&(own, row)| {
+            Reverse((is_among(view.dead_links, own), row.map(|(_, link)| (link.lost, link.packets))))
+        });
+        let row = |(own, row): (_, Option<&(Key, LinkStats)>)| {
+            let mut cells = view.link_measures(row);
+            cells.extend(view.last_link_cells(row));
+            cells.extend(View { kind: Kind::Rtt, ..view }.link_measures(row));
+            // Only a packet that crossed shows a link to be alive.
+            let is_dead = is_among(view.dead_links, own);
+            let has_crossed = row.is_some_and(|(_, link)| link.crossed_seconds != 0);
+            if is_dead || (has_crossed && !is_among(view.doubted_links, own)) {
+                cells.push(("dead", Value::Flag(is_dead)));
+            }
+            let is_whole = !view.missing.names_and_sites().any(|(tap, _)| own.contains(&Some(tap)));
+            let [up, down] = own.map(Option::unwrap_or_default);
+            let labels =
+                vec![("link", format!("{up}>{down}")), ("upstream", up.into()), ("downstream", down.into())];
+            TrafficRow::new(labels, cells, is_whole, self)
+        };
+        links.into_iter().map(row).collect()
+    }
+}
+
+fn ends(dead: &DeadLink) -> [Option<&str>; 2] {
+    [Some(&dead.up), Some(&dead.down)]
+}
