@@ -1,4 +1,5 @@
-# Scrape each cluster's nodes as one job whose name starts with "crosstap".
+# Scrape each cluster's nodes as one job whose name starts with "crosstap", and its console as one whose name also
+# has "console" in it.
 #
 # Only the leader exports crosstap_cluster_* and crosstap_tap_*. The rules drop the instance with `max by`
 # before anything else, so that a change of leader neither repeats an alert nor hides an increase.
@@ -6,14 +7,14 @@ groups:
   - name: crosstap
     rules:
       - alert: CrosstapNoLeader
-        expr: max by (job) (up{job=~"crosstap.*"}) unless max by (job) (crosstap_node_leader) == 1
+        expr: max by (job) (up{job=~"crosstap.*", job!~".*console.*"}) unless max by (job) (crosstap_node_leader) == 1
         for: 20s
         labels: {severity: critical}
         annotations:
           summary: No node of {{ $labels.job }} leads, so nothing is acknowledged or exported.
 
       - alert: CrosstapNodeUnreachable
-        expr: up{job=~"crosstap.*"} == 0
+        expr: up{job=~"crosstap.*", job!~".*console.*"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -160,3 +161,121 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Tap {{ $labels.tap }} has dropped packets, or had them refused.
+
+  # The network's own figures, from the console. Each is of one finished minute, and is absent if it is unknown.
+  # Most alerts compare it with the usual one: the median of the last hour's whole minutes.
+  - name: crosstap-traffic
+    interval: 5s
+    rules:
+      - record: crosstap:traffic_fresh
+        expr: time() - crosstap_traffic_minute_end_seconds < 180
+
+      # The rows that are watched. Add "site" or "group" to be alerted for those too.
+      - record: crosstap:traffic_watched
+        expr: crosstap_traffic_whole{by=~"total|tap"} and on (job, instance) crosstap:traffic_fresh
+
+      - record: crosstap:traffic_attempts:whole
+        expr: crosstap_traffic_attempts and crosstap:traffic_watched == 1
+
+      - record: crosstap:traffic_established_ratio:whole
+        expr: crosstap_traffic_established_ratio and crosstap:traffic_watched == 1
+
+      - record: crosstap:traffic_rtt_mean_seconds:whole
+        expr: >
+          crosstap_traffic_rtt_mean_seconds and crosstap:traffic_watched == 1
+          and crosstap_traffic_established_packets >= 1000
+
+      - record: crosstap:traffic_asymmetric_ratio:whole
+        expr: >
+          crosstap_traffic_asymmetric_ratio and crosstap:traffic_watched == 1
+          and crosstap_traffic_answered_connections >= 200
+
+      - record: crosstap:traffic_attempts:usual
+        expr: quantile_over_time(0.5, crosstap:traffic_attempts:whole[1h] offset 1m)
+
+      - record: crosstap:traffic_established_ratio:usual
+        expr: quantile_over_time(0.5, crosstap:traffic_established_ratio:whole[1h] offset 1m)
+
+      - record: crosstap:traffic_rtt_mean_seconds:usual
+        expr: quantile_over_time(0.5, crosstap:traffic_rtt_mean_seconds:whole[1h] offset 1m)
+
+      - record: crosstap:traffic_asymmetric_ratio:usual
+        expr: quantile_over_time(0.5, crosstap:traffic_asymmetric_ratio:whole[1h] offset 1m)
+
+      # Over 1.5%, by three standard deviations. It has no `for`: the figure is a minute's already.
+      - alert: CrosstapLinkLoss
+        expr: >
+          crosstap_traffic_link_loss_ratio > 0.015 + 3 * sqrt(0.015 / crosstap_traffic_link_segments)
+          and crosstap_traffic_link_lost_segments >= 20
+          and on (job, instance) crosstap:traffic_fresh
+          unless crosstap_traffic_link_dead == 1
+        labels: {severity: warning}
+        annotations:
+          summary: Link {{ $labels.link }} lost {{ humanizePercentage $value }} of its segments in a minute.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview&link={{ urlquery $labels.link }}&range=15m'
+
+      - alert: CrosstapLinkDead
+        expr: crosstap_traffic_link_dead == 1 and on (job, instance) crosstap:traffic_fresh
+        labels: {severity: critical}
+        annotations:
+          summary: Link {{ $labels.link }} has dropped everything.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview&link={{ urlquery $labels.link }}&range=15m'
+
+      # More customers raise the attempts too, but do not lower the share that succeeds.
+      # The second case needs no usual figure, so it holds from the first minute and through a long flood.
+      - alert: CrosstapSynFlood
+        expr: >
+          crosstap_traffic_failed_attempts >= 3000 and crosstap:traffic_watched
+          and (
+            crosstap_traffic_attempts > 1.5 * crosstap:traffic_attempts:usual
+              unless crosstap_traffic_established_ratio >= 0.7 * crosstap:traffic_established_ratio:usual
+            or crosstap_traffic_established_ratio{by="total"} < 0.02
+          )
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ humanize $value }} attempts to connect failed in a minute at {{ or $labels.tap "all taps" }}, as in a SYN flood.'
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+
+      # The shortfall must be 20 connections and five standard deviations, so that a quiet tap's chance is no alert.
+      - alert: CrosstapHandshakesFailing
+        expr: >
+          crosstap:traffic_established_ratio:whole < 0.7 * crosstap:traffic_established_ratio:usual
+          and crosstap_traffic_attempts * (crosstap:traffic_established_ratio:usual - crosstap_traffic_established_ratio)
+            > clamp_min(5 * sqrt(crosstap_traffic_attempts * crosstap:traffic_established_ratio:usual
+              * (1 - crosstap:traffic_established_ratio:usual)), 20)
+        labels: {severity: warning}
+        annotations:
+          summary: Only {{ humanizePercentage $value }} of attempts to connect succeed at {{ or $labels.tap "all taps" }}, far fewer than usual.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+
+      # This `for` and the next wait for a second minute.
+      - alert: CrosstapRttRise
+        expr: >
+          crosstap:traffic_rtt_mean_seconds:whole > 1.5 * crosstap:traffic_rtt_mean_seconds:usual
+          and crosstap:traffic_rtt_mean_seconds:whole > crosstap:traffic_rtt_mean_seconds:usual + 0.01
+        for: 90s
+        labels: {severity: warning}
+        annotations:
+          summary: Round trips at {{ or $labels.tap "all taps" }} have risen to {{ humanizeDuration $value }}.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+
+      - alert: CrosstapAsymmetryChanged
+        expr: >
+          crosstap:traffic_asymmetric_ratio:whole
+          and abs(crosstap:traffic_asymmetric_ratio:whole - crosstap:traffic_asymmetric_ratio:usual) > 0.2
+        for: 90s
+        labels: {severity: warning}
+        annotations:
+          summary: Routes have changed at {{ or $labels.tap "all taps" }}, where {{ humanizePercentage $value }} of new connections are now asymmetric.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+
+      # A new cluster's first figures take up to 100 s.
+      - alert: CrosstapTrafficFiguresStale
+        expr: >
+          (up{job=~"crosstap.*console.*"} or up and crosstap_traffic_minute_end_seconds)
+          unless crosstap:traffic_fresh
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The console at {{ $labels.instance }} has no recent traffic figures, so no traffic alert can fire.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=health&range=15m'

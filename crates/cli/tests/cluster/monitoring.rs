@@ -68,8 +68,10 @@ fn summed_metrics_count_everything_once_and_cover_the_alert_rules() {
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     let used: BTreeSet<_> =
         words.filter(|word| word.starts_with("crosstap_") && !word.ends_with('_')).collect();
+    // The console exports these, and its tests check them.
+    let used = used.into_iter().filter(|name| !name.starts_with("crosstap_traffic_"));
     // A finished tap has no lag.
-    let absent = used.into_iter().filter(|name| values(&all, name).is_empty());
+    let absent = used.filter(|name| values(&all, name).is_empty());
     assert_eq!(absent.collect::<Vec<_>>(), ["crosstap_tap_lag_seconds"]);
 }
 
@@ -153,7 +155,8 @@ fn status_shows_who_is_down_when_the_quorum_is_lost() {
 fn the_alert_rules_pass_their_own_tests() {
     let Some(promtool) = find_program("promtool") else { return };
     succeed(Command::new(&promtool).args(["check", "rules"]).arg(packaging("prometheus/alerts.yml")));
-    succeed(Command::new(&promtool).args(["test", "rules"]).arg(packaging("prometheus/alerts-test.yml")));
+    let tests = ["prometheus/alerts-test.yml", "prometheus/traffic-alerts-test.yml"].map(packaging);
+    succeed(Command::new(&promtool).args(["test", "rules"]).args(tests));
 }
 
 #[test]
