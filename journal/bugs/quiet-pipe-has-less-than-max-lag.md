@@ -26,8 +26,8 @@ A busy pipe now asks for its latest frame's age, which is nothing while frames f
 The agent of a pipe that is not busy now holds each batch until 2 s after its end, so the watermark trails evenly. Pauses of 21.8 and 22.7 s refuse none of 45 packets, and 0.5.0 refused all.
 Records come up to 2 s later for it, and an agent that is killed takes up to 2 s more of its capture with it, which is a gap.
 
-**Still open.** In the first 5 s of its silence a busy pipe holds its watermark, until it knows whether it is [dark](../dark-mirrors.md). A pause that begins then has that much less of `max-lag`.
-`a_tap_that_is_paused_while_it_judges_a_silence_…` in `crates/cluster` is expected to fail.
+**No bug**, since the watermark is `max-lag` behind by then. In the first 5 s of its silence a busy pipe holds its watermark, until it knows whether it is [dark](../dark-mirrors.md). A pause that begins then has that much less of `max-lag`.
+`live::a_tap_that_is_paused_while_it_judges_a_silence_…` in `crates/cli` checks that its packets are then refused, spooled and a gap.
 
 **The attempt** had nodes excuse up to 3 s for which a watermark stood while heartbeats came. It was run on three nodes, with a pause that began 3.85 s into the silence, beside a tap with 20 busy connections:
 

@@ -2,7 +2,7 @@
 
 use crosstap_analyze::{Analysis, Settings, open_taps};
 use crosstap_inputs::Options;
-use crosstap_record::{PartialReason, Record};
+use crosstap_record::{PartialReason, PartialScope, Record};
 
 use crate::build::*;
 
@@ -427,20 +427,23 @@ fn steady() -> (Vec<Frame>, Vec<Frame>) {
     split(&frames)
 }
 
-fn whole(run: &Run) -> impl Iterator<Item = &Record> {
-    run.records.iter().filter(|record| record.partial_reasons.is_empty())
+/// No download takes 2 s. Reports also use a record that is merely `unwatched`, so that mark excuses no wrong clock.
+#[track_caller]
+fn assert_no_usable_record_is_stretched(run: &Run) {
+    assert!(!run.records.is_empty());
+    let mut usable =
+        run.records.iter().filter(|record| record.partial_scope() != Some(PartialScope::OwnTaps));
+    assert_eq!(usable.find(|record| record.last_seen_us - record.first_seen_us >= 2_000_000), None);
 }
 
 fn assert_whole_records_have_both_sides(run: &Run) {
+    assert_no_usable_record_is_stretched(run);
     // The first and the last second have connections that are cut in two.
     let inner_us = (START_US + SECOND) as u64..(START_US + 139 * SECOND) as u64;
-    let mut whole = whole(run).filter(|record| inner_us.contains(&record.first_seen_us)).peekable();
+    let whole = run.records.iter().filter(|record| record.partial_reasons.is_empty());
+    let mut whole = whole.filter(|record| inner_us.contains(&record.first_seen_us)).peekable();
     assert!(whole.peek().is_some());
-    let is_right = |record: &Record| {
-        (record.c2s.packets, record.s2c.packets) == (43, 43)
-            && record.last_seen_us - record.first_seen_us < 2_000_000
-    };
-    assert!(whole.all(is_right), "a whole record is wrong");
+    assert_eq!(whole.find(|record| (record.c2s.packets, record.s2c.packets) != (43, 43)), None);
 }
 
 #[test]
@@ -553,8 +556,7 @@ fn an_offset_is_found_between_taps_that_share_traffic_only_for_a_while() {
     let ((a, b), (acks, segments)) = (unrelated(), burst(100 * SECOND, 400));
     let mut run = run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]);
     run.records.retain(is_of_burst);
-    let is_right = |record: &Record| record.last_seen_us - record.first_seen_us < 2_000_000;
-    assert!(whole(&run).all(is_right), "a whole record is wrong");
+    assert_no_usable_record_is_stretched(&run);
 }
 
 #[test]
@@ -566,8 +568,7 @@ fn a_slew_between_taps_in_series_that_show_one_direction_marks_its_records() {
         frame.data[22] -= 1;
     }
     let run = run_sorted(&[&during(&a, 0..140)], &[&during(&b, 0..140)]);
-    let is_right = |record: &Record| record.last_seen_us - record.first_seen_us < 2_000_000;
-    assert!(whole(&run).all(is_right), "a whole record is wrong");
+    assert_no_usable_record_is_stretched(&run);
 }
 
 #[test]

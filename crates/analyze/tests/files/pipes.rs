@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use crosstap_analyze::{Analysis, Settings, open_taps};
 use crosstap_inputs::Options;
-use crosstap_record::Path;
+use crosstap_record::{PartialScope, Path};
 
 use crate::build::*;
 
@@ -64,7 +64,12 @@ fn the_clocks_of_long_pipes_are_compared_beyond_their_starts() {
     let (a, b) = split(&long_traffic());
     let stepped = [during(&b, 0..118), shifted(&during(&b, 118..999), 3 * SECOND)].concat();
     for b in [shifted(&during(&b, 70..999), 3 * SECOND), stepped] {
-        assert!(run_both(&[("a", pcap(&a)), ("b", pcap(&b))], "a b").marked().contains(&true));
+        // A download takes a second, and would take four by the wrong clock.
+        let run = run_both(&[("a", pcap(&a)), ("b", pcap(&b))], "a b");
+        let usable =
+            run.records.iter().filter(|record| record.partial_scope() != Some(PartialScope::OwnTaps));
+        let longest_us = usable.map(|record| record.last_seen_us - record.first_seen_us).max();
+        assert!(longest_us.unwrap() < 2_000_000, "{longest_us:?}");
     }
 }
 

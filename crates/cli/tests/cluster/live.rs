@@ -226,14 +226,18 @@ fn a_tap_that_is_paused_while_it_judges_a_silence_and_is_given_up_on_spools_its_
     let refused = printed_counter(&books, "refused");
     assert_eq!((printed_counter(&books, "counted"), refused), (counted - 1, 252 - counted));
 
-    let (records, spooled) = (rig.wait_for_export(counted), rig.dir.path().join("spooled"));
+    rig.wait_for_export(counted);
+    let (mut labels, spooled) = (Labels::default(), rig.dir.path().join("spooled"));
+    let records = read(&rig.sink(), &mut labels);
     succeed(crosstap("analyze --out").arg(&spooled).arg(rig.dir.path().join("spool")));
     let spooled = read(&spooled, &mut Labels::default());
     assert_eq!((sightings(&records), sightings(&spooled)), (counted, refused));
     let of_port =
         |records: &[Record], port: u16| records.iter().find(|it| it.client.port() == 1024 + port).cloned();
     assert!(of_port(&records, 254).is_none() && of_port(&spooled, 254).is_some());
-    assert!(of_port(&records, 255).unwrap().partial_reasons.contains(PartialReason::TapGap));
+    let bystander = of_port(&records, 255).unwrap();
+    assert!(bystander.partial_reasons.contains(PartialReason::TapGap), "{bystander:?}");
+    assert!(bystander.missing_taps.contains(&labels.tap_id("a").unwrap()), "{bystander:?}");
 }
 
 #[test]

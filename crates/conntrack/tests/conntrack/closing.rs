@@ -96,9 +96,12 @@ fn a_port_reused_every_two_milliseconds_gives_one_whole_record_each_time() {
 
 #[test]
 fn reuse_so_fast_that_a_skewed_taps_copies_could_go_astray_is_marked() {
-    assert!(
-        generations(300, 80).iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow))
-    );
+    // Each has its own record until the ports count as flooded, and one record then counts the rest.
+    for count in [65, 300] {
+        let records = generations(count, 80);
+        assert_eq!(records.len(), 65);
+        assert!(records.iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow)));
+    }
 }
 
 #[test]

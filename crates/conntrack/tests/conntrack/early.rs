@@ -116,6 +116,7 @@ fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() 
     for piece in &records {
         assert!(is_behind(piece) && piece.missing_taps[..] == [0], "{piece:?}");
     }
+    assert!([older, younger].iter().all(|piece| piece.partial_reasons.contains(PartialReason::Ambiguous)));
     assert_eq!(sightings_in(&records), packets[4..].len());
     assert_eq!(shard.sums.sum("connections", |_| true), 1);
     assert_eq!(shard.sums.sum("packets", |_| true), packets[4..].len() as i64);

@@ -174,6 +174,27 @@ fn a_flood_on_one_key_is_only_counted_in_a_marked_record_whatever_the_plan() {
 }
 
 #[test]
+fn what_a_connection_sends_after_a_flood_on_its_ports_is_marked() {
+    let mut rng = StdRng::seed_from_u64(4);
+    for (name, forge) in FORGERIES {
+        let mut sightings = flooded_key(forge, &mut rng);
+        sightings.retain(|(_, packet)| packet.segment.time_us < START_US + SECOND);
+        // The flood swallows the handshake of the second.
+        let [mut earlier, mut hidden] = [7, 0x2345_6789].map(|isn| Endpoints::new(1, isn));
+        earlier.establish(START_US, MS);
+        sightings.extend(at_one_tap(hidden.establish(START_US + 420 * MS, MS)));
+        sightings.extend(at_one_tap([earlier.data(START_US + SECOND), hidden.data(START_US + SECOND)]));
+        let mut shard = Shard::new();
+        shard.feed(&sightings);
+        let records = shard.finish(end_of(&sightings));
+        assert_eq!(sightings_in(&records), sightings.len(), "{name}");
+        let unmarked =
+            records.iter().find(|record| !record.partial_reasons.contains(PartialReason::Overflow));
+        assert_eq!(unmarked, None, "{name}");
+    }
+}
+
+#[test]
 fn a_fast_connection_is_no_flood_though_its_ports_have_been_used_often() {
     let mut ends: Vec<_> = (0..20).map(|number| Endpoints::new(1, number << 27)).collect();
     let mut packets: Vec<_> =
