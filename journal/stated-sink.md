@@ -45,7 +45,7 @@ Without the check of the id in `PublishedTo`, the simulator's moves lose records
 ## Still open
 - A directory that is swapped for a copy under all nodes, without `move-sink`, is accepted. What was published between the copy and the swap is only in the old one.
 - A ticket that is restored from a backup founds again, if the sink shows no marks.
-- An only voter reads the marks at its file's address, since it has no cluster state yet. After a move its file must be brought up to date.
+- An only voter reads the marks at its file's address, and at its log's only if those lack its own. An old disk from before a move is noticed only by the new sink's marks.
 
 ## Lines
 1,765 added and 1,284 deleted in `crates` and `tools`, tests included. `crates/node` loses the reviews, and the logic crate gains the check and its state. The simulator gains about 190.

@@ -54,6 +54,11 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
     fn has_retired(&self, _name: &str) -> bool {
         false
     }
+
+    /// Where this peer reaches the sink that has the [`Marks`], if the state says so.
+    fn sink_address(&self, _name: &str) -> Option<String> {
+        None
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

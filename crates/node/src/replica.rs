@@ -30,4 +30,8 @@ impl Machine for Replica {
         let cluster = self.0.current();
         cluster.node_named(name).is_none() && cluster.members.iter().any(|member| member.spec.name == name)
     }
+
+    fn sink_address(&self, name: &str) -> Option<String> {
+        self.0.current().sink.address(name).map(String::from)
+    }
 }

@@ -3,6 +3,7 @@
 //! Every running node keeps `NAME.mark` there. `NAME.voter` is empty, and is written before that node gets a vote.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use crosstap_consensus::{Mark, Marks};
@@ -20,18 +21,32 @@ pub struct SeatMarks {
     sink: NodeSink,
     /// The sink without the check for its marker, which an earlier release's may lack. A node's own mark proves as much.
     unchecked: Sink,
+    /// Likewise, at the address in the node's log. It is opened once, so that its hung requests are counted.
+    logged: OnceLock<Result<Sink, String>>,
 }
 
 impl SeatMarks {
     pub fn new(sink: NodeSink) -> Result<SeatMarks, SinkError> {
-        Ok(SeatMarks { unchecked: Sink::open_marked(sink.files().address(), None)?, sink })
+        let unchecked = Sink::open_marked(sink.files().address(), None)?;
+        Ok(SeatMarks { sink, unchecked, logged: OnceLock::new() })
     }
 }
 
 impl Marks for SeatMarks {
-    fn read(&self) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
-        let sink = &self.unchecked;
-        Box::pin(bounded(sink, async { Ok(highest_marks(&sink.entries(NODES).await?.files)) }))
+    /// The configuration's sink comes first, since an old log may name one that the cluster has left. But a file that
+    /// is ahead of `admin move-sink`, or behind it, must not keep the node from starting.
+    fn read(&self, logged: Option<String>) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+        Box::pin(async move {
+            let configured = marks_in(&self.unchecked).await;
+            let has_own = configured.as_ref().is_ok_and(|marks| marks.contains_key(self.sink.node()));
+            let Some(address) = logged.filter(|address| !has_own && address != self.unchecked.address())
+            else {
+                return configured;
+            };
+            let sink =
+                self.logged.get_or_init(|| Sink::open_marked(&address, None).map_err(|it| it.to_string()));
+            marks_in(sink.as_ref()?).await
+        })
     }
 
     fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>> {
@@ -44,6 +59,10 @@ impl Marks for SeatMarks {
 
 pub fn voter_path(name: &str) -> String {
     format!("{NODES}/{name}.voter")
+}
+
+async fn marks_in(sink: &Sink) -> Result<BTreeMap<String, Mark>, String> {
+    bounded(sink, async { Ok(highest_marks(&sink.entries(NODES).await?.files)) }).await
 }
 
 async fn bounded<T>(sink: &Sink, request: impl Future<Output = Result<T, SinkError>>) -> Result<T, String> {

@@ -119,6 +119,26 @@ fn nodes_that_all_start_with_another_sink_wait_for_the_move_and_may_reach_it_at_
 }
 
 #[test]
+fn the_only_voter_starts_with_a_file_that_is_ahead_of_the_move_or_behind_it() {
+    let mut rig = Rig::start(1, &[] as &[&str], Duration::from_secs(18));
+    await_sink(&rig, 0, 1);
+    let (old, new) = (rig.sink(), rig.dir.path().join("new"));
+    fs::create_dir(&new).unwrap();
+    configure(&rig, &new);
+    restart(&mut rig, 0..1);
+    rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
+    succeed(&mut rig.command("admin move-sink"));
+    await_sink(&rig, 0, 1);
+
+    configure(&rig, &old);
+    fs::rename(old, rig.dir.path().join("away")).unwrap();
+    restart(&mut rig, 0..1);
+    rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
+    succeed(&mut rig.command(TRAFFIC));
+    assert_all_packets_reach(&mut rig, &new);
+}
+
+#[test]
 fn the_sink_is_not_moved_to_where_the_leader_cannot_write() {
     let rig = Rig::start(1, &[] as &[&str], Duration::from_secs(18));
     configure(&rig, rig.cluster.config_path().join("under a file"));

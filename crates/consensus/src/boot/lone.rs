@@ -14,8 +14,8 @@ use crate::{Machine, Peer};
 
 /// The marks that nodes leave in the sink, which is not rolled back with any node's disk. Errors are for the operator.
 pub trait Marks: Send + Sync {
-    /// Each node's highest mark.
-    fn read(&self) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>>;
+    /// Each node's highest mark. `logged` is this node's [address for the sink](Machine::sink_address) by its own log.
+    fn read(&self, logged: Option<String>) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>>;
 
     /// Leaves [`Mark::Voter`] for this node, durably.
     fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>>;

@@ -325,7 +325,8 @@ impl<'a, M: Machine> Boot<'a, M> {
     async fn check_seat(&self, poll: &Poll) -> Result<(), String> {
         match &self.state {
             Some(state) if !self.force_vote && self.decides_alone(poll) => {
-                lone::check_seat(state, &self.local.dialer.seeds, poll, self.local.marks.read().await)
+                let marks = self.local.marks.read(state.sink_address(poll.me.as_str())).await;
+                lone::check_seat(state, &self.local.dialer.seeds, poll, marks)
             }
             _ => Ok(()),
         }

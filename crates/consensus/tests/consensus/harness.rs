@@ -72,7 +72,7 @@ impl Sink {
 }
 
 impl Marks for Sink {
-    fn read(&self) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+    fn read(&self, _: Option<String>) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
         ready(self.0.lock().unwrap().clone().ok_or("the sink is away".into())).boxed()
     }
 
