@@ -1,19 +1,14 @@
 //! Writes the workers' records to a sink.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
-use crosstap_export::{Chunk, Exporter, Labels, layout, seal};
-use crosstap_packet::TapId;
+use crosstap_export::{Exporter, Labels};
 use crosstap_record::{Bare, Booking, LinkBooking, Record};
-use crosstap_sink::{Claim, MinuteWalk, Order, Sink, roll_up};
-use tokio::runtime::Runtime;
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
 use crate::engine::{self, RecordWriter};
-use crate::{Analysis, Outcome};
+use crate::{Analysis, Destination, Outcome};
 
 /// A writer with less room than this would write very small files.
 const MIN_WRITER_BYTES: usize = 4 << 20;
@@ -26,11 +21,14 @@ const FIRST_WRITER_BYTES: usize = 8 << 20;
 const HELD_RECORDS: u64 = 512;
 /// Records and bookings between two looks at a writer's memory.
 const CHECK_CALLS: u64 = 256;
-const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
-const NOTHING_FOUND_TEXT: &str = "crosstap analyze found no connections.\n";
 
-pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
-    let destination = Destination::claim(address)?;
+pub fn run(
+    analysis: Analysis,
+    budget: &Budget,
+    mut destination: Destination,
+    labels: Labels,
+) -> anyhow::Result<Outcome> {
+    destination.begin()?;
     let labels = Arc::new(labels);
     // More writers than threads let a thread that was busy reading still take its share.
     let wanted = if budget.threads == 1 { 1 } else { (4 * budget.threads).min(SHARDS) };
@@ -58,85 +56,8 @@ pub fn run(analysis: Analysis, budget: &Budget, address: &str, labels: Labels) -
     if !outcome.gaps.is_empty() {
         destination.write_gaps(&outcome.gaps, Exporter::new(labels))?;
     }
-    destination.runtime.block_on(destination.finish())?;
+    destination.finish()?;
     Ok(outcome)
-}
-
-struct Destination {
-    sink: Sink,
-    runtime: Runtime,
-    _claim: Claim,
-}
-
-impl Destination {
-    fn claim(address: &str) -> anyhow::Result<Destination> {
-        let sink = Sink::open(address)?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let claim = runtime.block_on(async {
-            check_unused(&sink).await?;
-            // This also shows that the sink can be written, although the first real file may be hours away.
-            let text = format!("{UNFINISHED_TEXT}run {:016x}\n", rand::random::<u64>());
-            let claim = sink.claim(layout::UNFINISHED, text.into()).await?.with_context(|| {
-                let cure = format!(", or was cut short; if so, remove its {}", layout::UNFINISHED);
-                format!("another run is writing to {address}{}", if sink.is_directory() { "" } else { &cure })
-            })?;
-            // A whole run may have come and gone since the first look.
-            if let Err(error) = check_unused(&sink).await {
-                sink.delete(layout::UNFINISHED).await?;
-                return Err(error);
-            }
-            sink.delete(layout::NOTHING_FOUND).await?;
-            Ok(claim)
-        })?;
-        Ok(Destination { sink, runtime, _claim: claim })
-    }
-
-    async fn finish(&self) -> anyhow::Result<()> {
-        roll_up(&self.sink).await?;
-        if !self.sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
-            self.sink.put(layout::NOTHING_FOUND, NOTHING_FOUND_TEXT.into()).await?;
-        }
-        Ok(self.sink.delete(layout::UNFINISHED).await?)
-    }
-
-    /// Notes the gaps in pieces that end with a summarised minute, since only the ends of a long piece get files.
-    fn write_gaps(&self, gaps: &[(TapId, Range<u64>)], mut exporter: Exporter) -> anyhow::Result<()> {
-        let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst);
-        let mut ends_us = Vec::new();
-        while let Some(minute) = self.runtime.block_on(minutes.next())? {
-            ends_us.push((minute + 1).saturating_mul(layout::MINUTE_US));
-        }
-        for (tap, gap) in gaps {
-            let later = &ends_us[ends_us.partition_point(|&end_us| end_us <= gap.start)..];
-            let mut from_us = gap.start;
-            for &to_us in later.iter().take_while(|&&end_us| end_us < gap.end).chain([&gap.end]) {
-                exporter.note_gap(*tap, std::mem::replace(&mut from_us, to_us)..to_us);
-            }
-        }
-        self.write("analyze", vec![exporter.cut()])
-    }
-
-    fn write(&self, name: &str, chunks: Vec<Chunk>) -> anyhow::Result<()> {
-        Ok(self.runtime.block_on(self.sink.put_all(seal(name, chunks)))?)
-    }
-}
-
-fn is_exported(folder: &str) -> bool {
-    [layout::RECORDS, layout::SUMMARIES].contains(&folder)
-}
-
-async fn check_unused(sink: &Sink) -> anyhow::Result<()> {
-    let found = sink.entries("").await?;
-    let is_unfinished = found.files.iter().any(|path| path == layout::UNFINISHED);
-    ensure!(
-        !found.folders.iter().any(|folder| is_exported(folder)),
-        "{} already holds {} run's records; choose another place, or remove its {} and {}",
-        sink.address(),
-        if is_unfinished { "an unfinished" } else { "another" },
-        layout::RECORDS,
-        layout::SUMMARIES,
-    );
-    Ok(())
 }
 
 struct SinkWriter<'a> {

@@ -5,6 +5,7 @@
 
 mod block;
 mod budget;
+mod destination;
 mod engine;
 mod exported;
 mod inputs;
@@ -27,6 +28,7 @@ use crosstap_export::{Labels, PrefixGroups};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::ParseCounters;
+pub use destination::Destination;
 
 use crate::budget::Budget;
 pub use crate::inputs::open_taps;
@@ -134,7 +136,11 @@ impl Analysis {
     /// Writes records and summaries to a directory or S3 address that holds none yet.
     /// It blocks, so it must not be called on an async runtime's thread.
     pub fn export(self, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
+        self.export_to(Destination::claim(address)?, labels)
+    }
+
+    pub fn export_to(self, destination: Destination, labels: Labels) -> anyhow::Result<Outcome> {
         let budget = Budget::divide(self.settings, &self.taps)?;
-        exported::run(self, &budget, address, labels)
+        exported::run(self, &budget, destination, labels)
     }
 }

@@ -65,6 +65,30 @@ fn the_output_of_a_killed_analysis_does_not_pass_for_whole() {
     }
 }
 
+#[test]
+fn a_used_sink_is_refused_before_a_pipe_is_read_and_a_refused_pipe_leaves_the_sink_free() {
+    let dir = tempfile::tempdir().unwrap();
+    succeed(crosstap("gen demo,taps=1,pps=1k,duration=1s --out captures").current_dir(&dir));
+    let start = || Job::start(crosstap("analyze tap=- --out sink").stdin(Stdio::piped()).current_dir(&dir));
+    let wait_for = |job: &mut Job| {
+        let began = Instant::now();
+        while job.is_running() {
+            assert!(began.elapsed() < LIMIT);
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    };
+    let mut refused = start();
+    std::io::Write::write_all(&mut refused.process.take_stdin().unwrap(), &[7; 100]).unwrap();
+    wait_for(&mut refused);
+    assert!(!dir.path().join("sink/analyze-unfinished").exists());
+
+    let capture = &crate::harness::captures(&dir.path().join("captures"))[0];
+    succeed(crosstap("analyze --out sink").arg(capture).current_dir(&dir));
+    let mut second = start();
+    wait_for(&mut second);
+    assert!(second.has_printed("already holds another run's records"));
+}
+
 fn on_s3<'a>(command: &'a mut Command, mock: &S3Mock) -> &'a mut Command {
     command.env_clear().envs(mock.settings())
 }

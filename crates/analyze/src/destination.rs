@@ -1,0 +1,114 @@
+//! The sink of one run, which no other run may write to meanwhile.
+
+use std::ops::Range;
+
+use anyhow::{Context, ensure};
+use crosstap_export::{Chunk, Exporter, layout, seal};
+use crosstap_packet::TapId;
+use crosstap_sink::{Claim, MinuteWalk, Order, Sink, roll_up};
+use tokio::runtime::Runtime;
+
+const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
+const NOTHING_FOUND_TEXT: &str = "crosstap analyze found no connections.\n";
+
+/// Its calls block, so they must not be made on an async runtime's thread.
+pub struct Destination {
+    sink: Sink,
+    runtime: Runtime,
+    _claim: Claim,
+    /// Whether the analysis has begun, so that records are missing until it is finished.
+    is_begun: bool,
+}
+
+impl Destination {
+    /// Fails unless the directory or S3 address can be written, and holds no records yet.
+    pub fn claim(address: &str) -> anyhow::Result<Destination> {
+        let sink = Sink::open(address)?;
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let claim = runtime.block_on(async {
+            check_unused(&sink).await?;
+            // This also shows that the sink can be written, although the first real file may be hours away.
+            let text = format!("{UNFINISHED_TEXT}run {:016x}\n", rand::random::<u64>());
+            let claim = sink.claim(layout::UNFINISHED, text.into()).await?.with_context(|| {
+                let cure = format!(", or was cut short; if so, remove its {}", layout::UNFINISHED);
+                format!("another run is writing to {address}{}", if sink.is_directory() { "" } else { &cure })
+            })?;
+            // A whole run may have come and gone since the first look.
+            if let Err(error) = check_unused(&sink).await {
+                sink.delete(layout::UNFINISHED).await?;
+                return Err(error);
+            }
+            Ok(claim)
+        })?;
+        Ok(Destination { sink, runtime, _claim: claim, is_begun: false })
+    }
+
+    pub(crate) fn begin(&mut self) -> anyhow::Result<()> {
+        self.is_begun = true;
+        Ok(self.runtime.block_on(self.sink.delete(layout::NOTHING_FOUND))?)
+    }
+
+    pub(crate) fn finish(&self) -> anyhow::Result<()> {
+        self.runtime.block_on(self.close())
+    }
+
+    async fn close(&self) -> anyhow::Result<()> {
+        roll_up(&self.sink).await?;
+        if !self.sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
+            self.sink.put(layout::NOTHING_FOUND, NOTHING_FOUND_TEXT.into()).await?;
+        }
+        Ok(self.sink.delete(layout::UNFINISHED).await?)
+    }
+
+    /// Notes the gaps in pieces that end with a summarised minute, since only the ends of a long piece get files.
+    pub(crate) fn write_gaps(
+        &self,
+        gaps: &[(TapId, Range<u64>)],
+        mut exporter: Exporter,
+    ) -> anyhow::Result<()> {
+        let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst);
+        let mut ends_us = Vec::new();
+        while let Some(minute) = self.runtime.block_on(minutes.next())? {
+            ends_us.push((minute + 1).saturating_mul(layout::MINUTE_US));
+        }
+        for (tap, gap) in gaps {
+            let later = &ends_us[ends_us.partition_point(|&end_us| end_us <= gap.start)..];
+            let mut from_us = gap.start;
+            for &to_us in later.iter().take_while(|&&end_us| end_us < gap.end).chain([&gap.end]) {
+                exporter.note_gap(*tap, std::mem::replace(&mut from_us, to_us)..to_us);
+            }
+        }
+        self.write("analyze", vec![exporter.cut()])
+    }
+
+    pub(crate) fn write(&self, name: &str, chunks: Vec<Chunk>) -> anyhow::Result<()> {
+        Ok(self.runtime.block_on(self.sink.put_all(seal(name, chunks)))?)
+    }
+}
+
+/// A run whose input was refused leaves the place free for the next.
+impl Drop for Destination {
+    fn drop(&mut self) {
+        if !self.is_begun {
+            _ = self.runtime.block_on(self.sink.delete(layout::UNFINISHED));
+        }
+    }
+}
+
+fn is_exported(folder: &str) -> bool {
+    [layout::RECORDS, layout::SUMMARIES].contains(&folder)
+}
+
+async fn check_unused(sink: &Sink) -> anyhow::Result<()> {
+    let found = sink.entries("").await?;
+    let is_unfinished = found.files.iter().any(|path| path == layout::UNFINISHED);
+    ensure!(
+        !found.folders.iter().any(|folder| is_exported(folder)),
+        "{} already holds {} run's records; choose another place, or remove its {} and {}",
+        sink.address(),
+        if is_unfinished { "an unfinished" } else { "another" },
+        layout::RECORDS,
+        layout::SUMMARIES,
+    );
+    Ok(())
+}
