@@ -39,6 +39,12 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Unreadable captures](unreadable-captures.md) | Look into skipped frames until the first TCP segment, and fail if they may hide some. |
 | [Grouping files](grouping-files.md) | Files are one tap if their names differ only in numbers and their times follow each other. |
 | [Clock offsets](clock-offsets.md) | Bound the offset between files by cause and effect, and correct it. |
+| [Capture spans](capture-spans.md) | A capture covers only its frames' span. This replaces all guessing at late starts and early ends. |
+| [Files that overlap](files-that-overlap.md) | Files follow each other, run together, or are refused. |
+| [Recorded pipes](recorded-pipes.md) | Copy a recorded pipe whole, and read it as a file. |
+| [Fresh frames](fresh-frames.md) | Only a fresh frame moves a live pipe's watermark. |
+| [Named tunnels](bugs/s5-forged-tunnels.md) | Read a tunnel only if it is named, or holds a file's shallowest TCP. |
+| [ERSPAN](erspan.md) | Order a mirror's frames by its own numbers, and time them by its own clock. |
 | [Live capture](live-capture.md) | Take the watermark from the rings' own state, not from the clock. How far a card's counters can be trusted. |
 | [Dark mirrors](dark-mirrors.md) | A tap is dark if many open connections fall silent at once, and holds its watermark until it knows. |
 | [The tap agent](tap-agent.md) | A thread for each job that can block; links pull; no batch before a node's clock is heard. |
@@ -58,6 +64,9 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Connection state](connection-state.md) | A 36-byte form for handshakes, which the full state wraps, and a short cut for ordinary packets. |
 | [Telling copies](telling-copies.md) | Sequence state for each tap, against a table of packet fingerprints. |
 | [Queues and handovers](queues-and-handovers.md) | A copy at the next tap has no time limit. What each rule for copies is worth. |
+| [Changing TTLs](changing-ttls.md) | A tap's vantage follows a new TTL; four more faults of taps in series. |
+| [The same transmission](the-same-transmission.md) | Runs of retransmissions for D-SACKs, copies of single packets, and late originals. |
+| [Contradicted clocks](connections-that-contradict-clocks.md) | A connection that contradicts the clocks marks itself. |
 | [Joining on evidence](joining-on-evidence.md) | A segment joins a connection on evidence. Nearness alone makes the records ambiguous. |
 | [Shifted sequence numbers](shifted-sequence-numbers.md) | Translate a middlebox's second numbering into the first. |
 | [Timing round trips](timing-round-trips.md) | Only a prompt answer times a round trip. |
@@ -75,6 +84,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 |---|---|
 | [Connection tables](connection-tables.md) | Dense pages with a time bound each and our own index, against Swiss tables with timers. |
 | [Eviction filter](eviction-filter.md) | Remember evicted keys in generations of Bloom filters. |
+| [A flood on one key](flood-on-one-key.md) | Only count a flooded key's packets; wait for a busy node, and stop a shard that hangs two. |
 | [Partial records](partial-records.md) | Keep one gap for each tap, and pass doubt between connections on a key only on contact. |
 | [Slow retries](slow-retries.md) | Limit a back-off to 280 s, and mark what begins that soon after a gap in a way that reports ignore. |
 | [The scope of partial](scope-of-partial.md) | Reports use what whole taps saw, give no rate from a biased remainder, and bound what a missing tap leaves open. |
@@ -99,6 +109,11 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Taps that come and go](taps-that-come-and-go.md) | Each shard leaves a gap where it starts or stops counting a tap. |
 | [Control plane](control-plane.md) | Raft's timers and links for a new leader in about 1.5 s, and a log in one file. |
 | [Boot rule](boot-rule.md) | Every restarted voter is suspect until the others tell it what it may have forgotten. |
+| [Seats in the log](seats-in-the-log.md) | Tenures are records of the Raft log, and the only voter proves its seat. |
+| [What openraft asks for](openrafts-duties.md) | Sync every vote; what that costs on slow disks. |
+| [Admission](admission.md) | A node gets shards once every live tap has reached it. |
+| [Abandoning](abandon-needs-retirement.md) | A copy is gone only if its holder says so or is retired. |
+| [A stated sink](stated-sink.md) | The founding and the sink are stated once, in the cluster state. |
 | [Commands apply once](commands-apply-once.md) | Each command names the state that it was made for. |
 | [Copies in two sites](copies-in-two-sites.md) | A commit needs its copies in two sites, not on any two disks. |
 | [Ledger versions](ledger-versions.md) | Keep the old rules frozen, and upgrade at the log's first new entry. |
@@ -117,10 +132,13 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Parquet encoding](parquet-encoding.md) | Encode page bodies ourselves, and leave headers and footer to the library. |
 | [Connections without data](lone-syns.md) | Keep the brief ones in a log of columns, and export all in batches of one shape. |
 | [Summaries](summaries.md) | Each commit writes sums by minute, and roll-ups merge them without a lock. |
+| [Figures in summaries](figures-in-summaries.md) | Store drops, segments and abandoned minutes, where reports derived them. |
+| [Reports that say less](reports-that-say-less.md) | Bounds, deleted summaries, the starts of gaps, and open pieces. |
 | [One row for a connection](one-row-for-a-connection.md) | How `records` and the views join a connection's pieces. |
 | [The console's search](console-search.md) | Join on the server, and search by what reports count; fall back to records when that takes too long. |
 | [Sink marker](sink-marker.md) | A marker file tells a sink from its bare mount point. |
 | [Sink checks](sink-checks.md) | A checksum for each column chunk; files know their path and their counterparts. |
+| [S3 and containers](s3-answers-and-container-capture.md) | Three habits of the S3 library, the sink's mount, and capturing in a container. |
 | [Outbox backlog](outbox-backlog.md) | Uploads adapt to the link, so that a backlog drains. |
 | [Private by default](private-by-default.md) | Files are for their owner alone, and the console has a token. |
 

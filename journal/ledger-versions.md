@@ -29,3 +29,9 @@ kind of command are kept as tests. They are also encoded again, which catches a 
 No old protocol is kept, so nodes of two releases do not form a cluster. A failed handshake told an old agent only that the
 "peer speaks another version". Both the feed and the admin protocol happened to have their refusal as variant 3 with one string, so a node
 now sends that one frame, with what to do. An old node logs its peers' errors only at debug level, so the new nodes name it.
+
+## The third layout
+The state gained fields for spans, admission, the sink and abandoned minutes, but no old command changed its effect on the old fields. So the rules were not frozen
+a second time, which would have copied about 700 lines. Only the snapshot's layout is. An old command is replayed by upgrading the state, applying it, and dropping the new fields again,
+so every replica gives them their first values at the same entry. That copies the state for each old entry, once, at the upgrade.
+Two recorded runs of 0.6.0's simulator and a digest of the old layouts guard this. The runs lack the rarer admin commands.
