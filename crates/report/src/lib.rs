@@ -1,5 +1,6 @@
 //! Answers operators' questions from a sink: [`report()`] from its summaries, [`find_records`] from its records.
 
+mod affected;
 mod clocks;
 mod community_id;
 mod dead_links;
@@ -21,6 +22,7 @@ pub mod text;
 mod time;
 mod traffic;
 mod view;
+mod worst_minutes;
 
 pub use community_id::community_id;
 pub use joined::{JoinLimits, Joined, find_connections};

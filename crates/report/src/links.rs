@@ -60,10 +60,10 @@ impl<'a> View<'a> {
     /// The worst first, and of those the ones that are still dead. The loss report leaves out links that lost
     /// nothing, unless one was asked for by name.
     pub fn link_rows(self) -> Vec<Cells> {
-        let lists_all = self.query.link.is_some() || self.kind == Kind::Rtt;
+        let lists_all = self.query.link.is_some() || self.kind != Kind::Loss;
         let listed = self.links().filter(|(_, link)| lists_all || link.lost.get() > 0);
         let mut links: BTreeMap<_, _> = listed.map(|row| (self.names(row.0), Some(row))).collect();
-        for dead in self.dead_links.iter().filter(|_| self.kind == Kind::Loss) {
+        for dead in self.dead_links.iter().filter(|_| self.kind.has_loss()) {
             let ends = [Some(&*dead.up), Some(&*dead.down)];
             links.entry(ends).or_insert_with(|| self.links().find(|row| self.names(row.0) == ends));
         }
@@ -96,16 +96,18 @@ impl<'a> View<'a> {
         let packets =
             row.filter(|(_, link)| !link.has_version_1).and_then(|(key, link)| self.link_packets(*key, link));
         let packets_cell = ("packets", packets.map_or(Value::Null, count));
-        if self.kind == Kind::Rtt {
-            return vec![
-                packets_cell,
+        let delays = || {
+            vec![
                 ("delay_min_us", known(|link| Some(link.delay_extremes_us?.0.into()))),
                 ("delay_mean_us", known(delay_mean_us)),
                 ("delay_max_us", known(|link| Some(link.delay_extremes_us?.1.into()))),
                 ("rtt_min_us", known(|link| Some(link.rtt_extremes_us?.0.into()))),
                 ("rtt_mean_us", known(|link| link.rtt_us.get()?.try_into().ok())),
                 ("rtt_max_us", known(|link| Some(link.rtt_extremes_us?.1.into()))),
-            ];
+            ]
+        };
+        if self.kind == Kind::Rtt {
+            return [vec![packets_cell], delays()].concat();
         }
         let segments = self.link_segments(row);
         // Around a line or a route change, a loss and its segment can be booked apart.
@@ -118,12 +120,13 @@ impl<'a> View<'a> {
         let lost = lost.filter(|_| !upstream.is_some_and(|tap| tap.traffic.has_merged_frames()));
         let lost = lost
             .filter(|_| !link.is_some_and(|link| is_much(link.left_out_packets.get(), link.packets.get())));
-        vec![
+        let losses = vec![
             ("lost_between_taps", known(|link| Some(link.lost.0.max(0)))),
             ("directions", known(|link| Some(link.lossy_directions.0.max(0)))),
             packets_cell,
             ("lost_pct", percent(lost, segments.unwrap_or(0))),
-        ]
+        ];
+        if self.kind == Kind::Links { [losses, delays()].concat() } else { losses }
     }
 
     /// The packets whose loss would show. Before version 4, all packets stand in for them.
@@ -135,7 +138,7 @@ impl<'a> View<'a> {
     /// The columns that end a link's row.
     pub fn last_link_cells(self, row: Option<&(Key, LinkStats)>) -> Cells {
         let segments = self.link_segments(row.filter(|(_, link)| !link.segments.has_acks));
-        Vec::from_iter((self.kind == Kind::Loss).then(|| ("segments", segments.map_or(Value::Null, count))))
+        Vec::from_iter(self.kind.has_loss().then(|| ("segments", segments.map_or(Value::Null, count))))
     }
 
     /// What a row that is no link's says of dead links, if it is of one `tap` or of all. With `--link`, the
@@ -176,7 +179,7 @@ impl<'a> View<'a> {
     fn spell_cells(self, dead: Option<&DeadLink>) -> Cells {
         let time = |time_us: Option<u64>| time_us.map_or(Value::Null, |time_us| Value::Time(time_us as i64));
         match self.kind {
-            Kind::Loss => vec![
+            Kind::Loss | Kind::Links => vec![
                 ("dead_since", time(dead.map(|dead| dead.since_us))),
                 ("dead_until", time(dead.and_then(|dead| dead.until_us))),
             ],

@@ -46,7 +46,7 @@ pub fn measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
     let mut cells = vec![("connections", count(aggregate.connections()))];
     cells.extend(match kind {
         Kind::Asymmetry => asymmetry(aggregate, has_retired),
-        Kind::Loss => loss(aggregate),
+        Kind::Loss | Kind::Links => loss(aggregate),
         Kind::Rtt => rtt(aggregate),
         Kind::Handshakes => handshakes(aggregate),
         Kind::Taps | Kind::Gaps => traffic(aggregate),
@@ -120,7 +120,7 @@ pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool, hidd
             ("handshake_retries", sum(aggregate, "handshake_retries")),
             ("left_out_packets", left_out_packets(aggregate)),
         ],
-        Kind::Rtt | Kind::Taps | Kind::Gaps => Vec::new(),
+        Kind::Rtt | Kind::Taps | Kind::Gaps | Kind::Links => Vec::new(),
     };
     cells.push(("other_taps", count(other_taps(aggregate))));
     cells
@@ -133,7 +133,7 @@ pub fn weight(kind: Kind, aggregate: &Aggregate) -> (u64, u64) {
         Kind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
         Kind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
         Kind::Handshakes => (aggregate.connections(), 0),
-        Kind::Taps | Kind::Gaps => (0, 0),
+        Kind::Taps | Kind::Gaps | Kind::Links => (0, 0),
     }
 }
 

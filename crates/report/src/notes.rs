@@ -85,7 +85,7 @@ impl Doubts {
              over a tenth, the rest gives no rate or mean.",
         );
         note(
-            self.has_acks && is_of_links && kind == Kind::Loss,
+            self.has_acks && is_of_links && kind.has_loss(),
             "Some minutes have summaries from before version 4. Their lost_pct is of all packets, so it is too low on a \
              link that carries many bare ACKs.",
         );

@@ -19,6 +19,15 @@ pub enum Kind {
     Taps,
     /// When each tap was missing or retired
     Gaps,
+    /// Every link between two taps with its loss and delay, worst first
+    Links,
+}
+
+impl Kind {
+    /// Whether its rows of links have their loss, and say when they were dead.
+    pub(crate) fn has_loss(self) -> bool {
+        matches!(self, Kind::Loss | Kind::Links)
+    }
 }
 
 /// What a report's rows stand for.
@@ -33,15 +42,19 @@ pub enum By {
     Site,
     /// A group of the prefix list
     Group,
-    /// Two taps in series (loss and rtt)
+    /// Two taps in series (loss, rtt and links)
     Link,
-    /// The server addresses with the most loss, delay or failed handshakes
+    /// The server addresses with the most loss, delay or failed handshakes. With --link, those that lost the most on it
     Server,
+    /// The client addresses that lost the most on the --link
+    Client,
+    /// The clients' /24 and /48 prefixes that lost the most on the --link
+    Prefix,
 }
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Query {
-    /// What each row stands for [default: pair for asymmetry, else tap]
+    /// What each row stands for [default: pair for asymmetry, link for links, else tap]
     #[arg(long)]
     pub by: Option<By>,
     /// Widened to whole minutes.
@@ -56,7 +69,7 @@ pub struct Query {
     /// Only connections with an endpoint in this prefix group
     #[arg(long, value_name = "NAME")]
     pub group: Option<String>,
-    /// Only the way between two taps in series (loss and rtt)
+    /// Only the way between two taps in series (loss, rtt and links)
     #[arg(long, value_name = "UPSTREAM>DOWNSTREAM", value_parser = parse_link)]
     pub link: Option<String>,
     // Keeps scans and floods out of the rates. Off, since a report hides nothing unasked. Turn it on for loss, RTT and
@@ -70,10 +83,16 @@ pub struct Query {
 }
 
 impl Query {
+    /// Whether it asks who lost segments on a link, which only the records tell.
+    pub(crate) fn ranks_addresses(&self) -> bool {
+        self.link.is_some() && matches!(self.by, Some(By::Client | By::Server | By::Prefix))
+    }
+
     /// The kind of rows, and the summaries' table that they come from.
     pub(crate) fn plan(&self, kind: Kind) -> Result<(By, Scope), ReportError> {
         let refuse = |problem| Err(ReportError::Question(problem));
         let by = self.by.unwrap_or(match kind {
+            Kind::Links => By::Link,
             _ if self.group.is_some() => By::Group,
             _ if self.link.is_some() => By::Link,
             Kind::Asymmetry => By::Pair,
@@ -84,19 +103,32 @@ impl Query {
             return refuse(BACKWARDS);
         } else if matches!(kind, Kind::Taps | Kind::Gaps) && by != By::Tap {
             return refuse("this report has its rows by tap, so it takes none of --by, --group and --link");
-        } else if (by == By::Link || self.link.is_some()) && !matches!(kind, Kind::Loss | Kind::Rtt) {
-            return refuse("only the loss and rtt reports know links");
-        } else if self.link.is_some() && (is_narrowed || !matches!(by, By::Link | By::Total | By::Minute)) {
-            return refuse("--link goes with --by link, total or minute, and with no other filter");
+        } else if (by == By::Link || self.link.is_some()) && !(kind.has_loss() || kind == Kind::Rtt) {
+            return refuse("besides the links report, only the loss and rtt reports know links");
+        } else if self.link.is_some() && is_narrowed {
+            return refuse(
+                "one link cannot be narrowed to a tap, a site or a group; leave out either the link or those",
+            );
+        } else if self.link.is_some() && matches!(by, By::Tap | By::Pair | By::Site | By::Group) {
+            return refuse("--link goes with --by link, total, minute, client, server or prefix");
+        } else if self.ranks_addresses() && kind == Kind::Rtt {
+            return refuse(
+                "a record names a link only for its loss, so only the loss and links reports rank a link's addresses",
+            );
+        } else if self.link.is_none()
+            && (matches!(by, By::Client | By::Prefix) || kind == Kind::Links && by != By::Link)
+        {
+            return refuse("these rows are of one link, so name it with --link");
+        } else if by == By::Link && self.group.is_some() {
+            return refuse("links are not counted by prefix group; leave out the group");
         } else if by == By::Server && kind == Kind::Asymmetry {
             return refuse("only the loss, rtt and handshakes reports have rows by server");
         } else if by == By::Server && is_narrowed {
             return refuse("summaries do not split servers by tap, site or group; ask the records instead");
         }
         let scope = match (by, self.tap.is_some(), self.site.is_some(), self.group.is_some()) {
-            (By::Total | By::Minute, false, false, false) | (By::Link | By::Server, _, _, false) => {
-                Scope::Total
-            }
+            (By::Total | By::Minute, false, false, false)
+            | (By::Link | By::Server | By::Client | By::Prefix, _, _, false) => Scope::Total,
             (By::Total | By::Minute, true, _, false) | (By::Tap, _, _, false) => Scope::Tap,
             (By::Total | By::Minute, false, true, false) | (By::Site, false, _, false) => Scope::Site,
             (By::Total | By::Minute, false, false, true) | (By::Group, false, false, _) => Scope::Group,
@@ -104,7 +136,7 @@ impl Query {
             (By::Site, true, _, false) => return refuse("--tap cannot narrow a site's row; use --by tap"),
             _ => {
                 return refuse(
-                    "summaries do not split prefix groups by tap or site; ask the records instead",
+                    "prefix groups are not counted by tap or site; leave out either the group or those, or ask the records",
                 );
             }
         };

@@ -17,7 +17,8 @@ use crate::notes::Doubts;
 use crate::text::Value;
 use crate::time::now_us;
 use crate::view::{NO_KEY, View};
-use crate::{By, Kind, Query, Table, load};
+use crate::worst_minutes::WorstMinutes;
+use crate::{By, Kind, Query, Table, affected, load};
 
 pub(crate) const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
 
@@ -37,13 +38,16 @@ pub enum ReportError {
     Sink(#[from] SinkError),
 }
 
-/// Answers from the sink's summaries alone. `docs/reports.md` defines the columns.
+/// Answers from the sink's summaries alone, except for a link's addresses. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
     let blank = View { summary, kind, by, scope, query, missing, dead_links: &[], doubted_links: &[] };
-    let mut table = tabulate(sink, blank).await?;
+    let mut table = match query.ranks_addresses() {
+        true => affected::rank(sink, query, by).await?,
+        false => tabulate(sink, blank).await?,
+    };
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
 }
@@ -75,6 +79,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let mut feeds = Feeds::after(before.as_ref(), range.start * MINUTE_US);
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
+    let mut worst_minutes = (kind == Kind::Links && by != By::Minute).then(WorstMinutes::default);
     let mut missing = MissingTaps::within(range.clone());
     let (mut rows, mut ends_with_traffic, mut last_minute) = (Vec::new(), false, 0);
     let read = load::each_minute(sink, range.clone(), wanted).err_into().try_for_each(|(minute, mut summary)| {
@@ -91,6 +96,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         if kind == Kind::Taps {
             feeds.add(minute, &summary);
         }
+        worst_minutes.iter_mut().for_each(|worst| worst.add(minute, &summary));
         site_of_taps.inspect(|site| moves.add(site, minute, &summary));
         if names_dead_links {
             finder.add(minute, &summary);
@@ -152,6 +158,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         ),
     };
     rows.truncate(query.limit.unwrap_or(usize::MAX));
+    if let Some(worst) = &worst_minutes {
+        rows.iter_mut().chain([&mut header]).for_each(|row| worst.extend(row));
+    }
     if all.is_abandoned {
         rows.iter_mut().for_each(forget_rates);
     }

@@ -7,8 +7,19 @@ use crosstap_export::Problem;
 use crate::text::{Format, RowPrinter, Value};
 
 /// The columns that say what a row stands for.
-const KEY_COLUMNS: [&str; 9] =
-    ["minute", "tap", "c2s_tap", "s2c_tap", "upstream_tap", "downstream_tap", "site", "group", "server"];
+const KEY_COLUMNS: [&str; 11] = [
+    "minute",
+    "tap",
+    "c2s_tap",
+    "s2c_tap",
+    "upstream_tap",
+    "downstream_tap",
+    "site",
+    "group",
+    "server",
+    "client",
+    "prefix",
+];
 /// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are minutes.
 const NOTED_COLUMNS: [&str; 3] = ["missing_from", "missing_to", "retired_taps"];
 

@@ -93,7 +93,7 @@ impl<'a> View<'a> {
             By::Pair => vec![("c2s_tap", self.text(first)), ("s2c_tap", self.text(second))],
             By::Site => vec![("site", self.text(first))],
             By::Group => vec![("group", self.text(first))],
-            By::Total | By::Minute | By::Link | By::Server => Vec::new(),
+            By::Total | By::Minute | By::Link | By::Server | By::Client | By::Prefix => Vec::new(),
         };
         cells.extend(measures(self.kind, aggregate, self.missing.has_retired()));
         if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && self.scope != Scope::Group {

@@ -118,7 +118,7 @@ fn measures(kind: Kind) -> String {
             ]
             .concat()
         }
-        Kind::Taps | Kind::Gaps => {
+        Kind::Taps | Kind::Gaps | Kind::Links => {
             sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")])
         }
     };

@@ -1,0 +1,115 @@
+//! An incident on a link: which link, in which minute, and who lost segments there.
+
+use crosstap_export::{Exporter, seal};
+use crosstap_record::{Direction, Handshake, Record};
+use crosstap_report::{Kind, parse_time, report};
+use crosstap_testkit::PushWhole;
+use serde_json::{Value, json};
+
+use crate::fixture::{Fixture, options};
+
+const LINK: &str = "--link dc1-tap01>dc2-tap01";
+
+/// Downloads of 100 segments. The link from tap 0 to tap 1 is the worst, and the one from 2 to 3 loses nothing.
+async fn incident() -> Fixture {
+    let fixture = Fixture::empty();
+    let model = fixture.records.iter().find(|record| record.partial_reasons.is_empty()).unwrap();
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    for (client, server, [first, last], (up, down), lost) in [
+        ("100.64.1.1:1", "192.0.2.1:443", ["00", "00"], (0, 1), 2),
+        ("100.64.1.1:2", "192.0.2.2:443", ["01", "01"], (0, 1), 5),
+        ("100.64.1.2:1", "192.0.2.2:443", ["01", "01"], (0, 1), 6),
+        ("[2001:db8:1:2::1]:1", "[2001:db8:f::1]:443", ["01", "04"], (0, 1), 9),
+        ("100.64.2.1:1", "192.0.2.1:443", ["02", "02"], (1, 0), 12),
+        ("100.64.3.1:1", "192.0.2.1:443", ["02", "02"], (2, 3), 0),
+    ] {
+        let at = |minute| parse_time(&format!("2027-01-15 08:{minute}:30")).unwrap();
+        let seen = |packets| Direction { packets, taps: [up, down][..].into(), ..Direction::default() };
+        exporter.push_whole(&Record {
+            client: client.parse().unwrap(),
+            server: server.parse().unwrap(),
+            first_seen_us: at(first),
+            last_seen_us: at(last),
+            handshake: Handshake::Complete,
+            c2s: seen(50),
+            s2c: Direction { lost_between_taps: Some(lost), lost_between: Some((up, down)), ..seen(100) },
+            ..model.clone()
+        });
+    }
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    fixture
+}
+
+async fn cells(fixture: &Fixture, line: &str, columns: &[&str]) -> Value {
+    let rows = fixture.report(Kind::Links, &options(line)).await;
+    rows.iter()
+        .map(|row| Value::from_iter(columns.iter().map(|name| row.get(name).unwrap().clone())))
+        .collect()
+}
+
+#[tokio::test]
+async fn all_links_are_ranked_with_their_worst_minutes() {
+    let fixture = incident().await;
+    let columns = ["upstream_tap", "lost_between_taps", "lost_pct", "worst_minute", "worst_minute_lost"];
+    let expected = json!([
+        ["dc1-tap01", 22, 5.5, "2027-01-15T08:01:00.000000Z", 11],
+        ["dc2-tap01", 12, 12.0, "2027-01-15T08:02:00.000000Z", 12],
+        ["dc3-tap01", 0, 0.0, null, null],
+    ]);
+    assert_eq!(cells(&fixture, "", &columns).await, expected);
+    assert_eq!(cells(&fixture, "--site dc4", &columns).await, json!([expected[2]]));
+    assert_eq!(cells(&fixture, LINK, &columns).await, json!([expected[0]]));
+}
+
+#[tokio::test]
+async fn a_links_minutes_have_the_columns_of_the_loss_and_rtt_reports() {
+    let (fixture, query) = (incident().await, options(&format!("{LINK} --by minute")));
+    let both = fixture.report(Kind::Links, &query).await;
+    assert_eq!(Vec::from_iter(both.iter().map(|row| &row["lost_between_taps"])), [2, 11, 9]);
+    for kind in [Kind::Loss, Kind::Rtt] {
+        for (row, both) in fixture.report(kind, &query).await.iter().zip(&both) {
+            row.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(both.get(name), Some(value)));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_links_clients_servers_and_prefixes_are_ranked_by_what_they_lost_on_it() {
+    let fixture = incident().await;
+    for (by, more, expected) in [
+        (
+            "client",
+            "",
+            json!([["2001:db8:1:2::1", 9, 100, 1], ["100.64.1.1", 7, 200, 2], ["100.64.1.2", 6, 100, 1]]),
+        ),
+        ("prefix", "", json!([["100.64.1.0/24", 13, 300, 3], ["2001:db8:1::/48", 9, 100, 1]])),
+        ("server", "--limit 2", json!([["192.0.2.2", 11, 200, 2], ["2001:db8:f::1", 9, 100, 1]])),
+        // It was open then, and ended later.
+        ("client", "--from 2027-01-15T08:02 --to 2027-01-15T08:03", json!([["2001:db8:1:2::1", 9, 100, 1]])),
+        // A range is widened to whole minutes, as for the link's own row.
+        ("client", "--to 2027-01-15T08:00:10", json!([["100.64.1.1", 2, 100, 1]])),
+    ] {
+        let line = format!("{LINK} --by {by} {more}");
+        assert_eq!(
+            cells(&fixture, &line, &[by, "lost_between_taps", "packets", "records"]).await,
+            expected,
+            "{line}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_filter_that_links_cannot_take_is_refused_with_its_cause() {
+    let fixture = incident().await;
+    for (kind, line, cause) in [
+        (Kind::Links, "--group business", "not counted by prefix group"),
+        (Kind::Links, "--by minute", "name it with --link"),
+        (Kind::Loss, "--by client", "name it with --link"),
+        (Kind::Links, "--link a>b --by client --site dc1", "cannot be narrowed"),
+        (Kind::Rtt, "--link a>b --by server", "only for its loss"),
+        (Kind::Links, "--link dc1-tap01>typo --by client", "no tap \"typo\""),
+    ] {
+        let error = report(&fixture.sink, kind, &options(line)).await.expect_err(line).to_string();
+        assert!(error.contains(cause), "{line}: {error}");
+    }
+}
