@@ -2,15 +2,20 @@
 
 import { FILTERS, connections } from "./connections.js";
 import { card, errorCard, exact, hideTip, html } from "./dom.js";
+import { showFilters } from "./filters.js";
 import { health } from "./health.js";
+import { links } from "./links.js";
 import { overview } from "./overview.js";
-import { ask, cancelRequests, changed, go, linkTo, notes, problems, state } from "./query.js";
+import { Refusal, ask, cancelRequests, changed, go, linkTo, notes, problems, state } from "./query.js";
 
+const PLACES = ["site", "tap", "group", "link"];
 // `content` takes a promise of the sink's description, and a function that shows a part of the view early.
+// A view with `hasForm` shows the fields of its filters itself.
 const VIEWS = new Map([
-  ["overview", { content: overview, filters: ["tap"] }],
+  ["overview", { content: overview, filters: PLACES }],
+  ["links", { content: links, filters: PLACES }],
   ["health", { content: health, filters: ["tap"] }],
-  ["connections", { content: connections, filters: FILTERS }],
+  ["connections", { content: connections, filters: FILTERS, hasForm: true }],
 ]);
 const RANGES = ["15m", "1h", "6h", "24h"];
 const PROBLEMS_SHOWN = 10;
@@ -19,13 +24,13 @@ const REFRESH_MS = 10_000;
 let refresh;
 
 function showHeader(view, sink) {
-  const { range = "1h", from, to, tap } = state();
+  const { range = "1h", from, to, tap, site } = state();
   const time = sink?.period;
   const pinned = Boolean(from || to);
   const tab = (text, href, current, title) => html("a", { href, title, "aria-current": current && "page" }, text);
   const title = (name) => name[0].toUpperCase() + name.slice(1);
   document.title = `${title(view)} · crosstap`;
-  document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), linkTo(name, { tap }), name === view)));
+  document.getElementById("views").replaceChildren(...[...VIEWS.keys()].map((name) => tab(title(name), linkTo(name, { tap, site: VIEWS.get(name).filters.includes("site") ? site : null }), name === view)));
   document.getElementById("ranges").replaceChildren(
     ...RANGES.map((name) => tab(name, changed({ range: name, from: null, to: null }), !pinned && name === range)),
     ...(sink?.pin ? [tab("Pin", changed({ range: null, ...sink.pin }), pinned, "Fix the finished minutes in the address, to share this view")] : []),
@@ -56,7 +61,8 @@ function unappliedCards(name) {
   const isApplied = ([key, value]) => (key === "view" ? value === name : known.includes(key) && value === state()[key]);
   const others = [...new URLSearchParams(location.search)].filter((entry) => !isApplied(entry));
   const text = others.map((entry) => entry.join("=")).join(", ");
-  return others.length ? [card("Not applied", "This view does not know this part of its address.", html("p", { class: "warn" }, text))] : [];
+  const unused = state().range && state().from ? [card("Not applied", "", html("p", { class: "warn" }, "Range has no effect while From is filled in."))] : [];
+  return others.length ? [card("Not applied", "This view does not know this part of its address.", html("p", { class: "warn" }, text)), ...unused] : unused;
 }
 
 function silenceCards(sink) {
@@ -65,10 +71,21 @@ function silenceCards(sink) {
     `The range ends with the sink's latest minute, which was ${exact(sink.silent_minutes)} minutes ago.`))];
 }
 
+const viewName = () => (VIEWS.has(state().view) ? state().view : "overview");
+
+// Shows a new address, where `show` alone renews what is shown.
+function open() {
+  // One link has no overview but its own page.
+  if (state().link && (state().view ?? "overview") === "overview") history.replaceState(null, "", changed({ view: "links" }));
+  const { filters, hasForm } = VIEWS.get(viewName());
+  showFilters(hasForm ? [] : filters);
+  show();
+}
+
 async function show() {
   const main = document.getElementById("main");
   const waiting = document.getElementById("waiting");
-  const name = VIEWS.has(state().view) ? state().view : "overview";
+  const name = viewName();
   const signal = cancelRequests();
   clearTimeout(refresh);
   waiting.hidden = false;
@@ -77,14 +94,17 @@ async function show() {
     if (signal.aborted) return;
     showHeader(name, sink);
     hideTip();
+    const focused = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
     main.replaceChildren(...(problems.size ? [problemCard()] : []), ...unappliedCards(name), ...silenceCards(sink), ...noteCards(), ...content);
+    if (focused) main.querySelector(`a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
     main.removeAttribute("aria-busy");
     waiting.textContent = `The console has not answered. What is below is from ${new Date().toISOString().slice(11, 19)} UTC.`;
   };
   // Only the server reads what users type as times, so they mean the same as on the command line.
   const { range, from, to } = state();
   const asked = ask("sink", { range: range || null, from: from || null, to: to || null }).then((answer) => (sink = answer));
-  draw(await VIEWS.get(name).content(asked, draw).catch((error) => [errorCard("This view cannot be shown", error)]));
+  const failed = (error) => [errorCard(error instanceof Refusal ? "The form above cannot be applied" : "This view cannot be shown", error)];
+  draw(await VIEWS.get(name).content(asked, draw).catch(failed));
   if (signal.aborted) return;
   waiting.hidden = true;
   if (name !== "connections") refresh = setTimeout(showWhenVisible, REFRESH_MS);
@@ -104,6 +124,6 @@ addEventListener("click", (event) => {
 });
 addEventListener("popstate", () => {
   document.getElementById("main").setAttribute("aria-busy", "true");
-  show();
+  open();
 });
-show();
+open();

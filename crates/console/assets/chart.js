@@ -18,11 +18,15 @@ export function chart(rows, series, format, link) {
   const times = rows.map((row) => Date.parse(row.minute));
   const minutes = (times.at(-1) - times[0]) / MINUTE_MS + 1;
   const slot = (WIDTH - LEFT) / minutes;
-  const step = roundUp((Math.max(...rows.flatMap((row) => series.map(([, value]) => value(row) ?? 0))) || 1) / 4);
+  // A link's delay is below zero if its far tap's clock is behind.
+  const values = rows.flatMap((row) => series.map(([, value]) => value(row) ?? 0));
+  const [low, high] = [Math.min(0, ...values), Math.max(0, ...values)];
+  const step = roundUp((high - low || 1) / (low < 0 ? 3 : 4));
+  const lowestLine = Math.floor(low / step);
   const x = (time) => LEFT + ((time - times[0]) / MINUTE_MS + 0.5) * slot;
-  const y = (value) => HEIGHT - BOTTOM - (value / (4 * step)) * (HEIGHT - BOTTOM - TOP);
+  const y = (value) => HEIGHT - BOTTOM - ((value / step - lowestLine) / 4) * (HEIGHT - BOTTOM - TOP);
 
-  const grid = [0, 1, 2, 3, 4].flatMap((line) => [
+  const grid = [0, 1, 2, 3, 4].map((line) => lowestLine + line).flatMap((line) => [
     svg("path", { class: "grid", d: `M${LEFT} ${y(line * step)}H${WIDTH}` }),
     svg("text", { x: LEFT - 8, y: y(line * step) + 4, "text-anchor": "end" }, format(line * step)),
   ]);

@@ -81,7 +81,7 @@ function nodeHealth({ nodes, leader }) {
 function gapList(gaps) {
   const when = (column) => (gap) => `${gap.exact ? "" : "about "}${gap[column].slice(0, 19).replace("T", " ")}`;
   return card("Gaps", gaps.length > GAPS_LISTED ? `The last to end, of ${gaps.length}. crosstap report gaps lists them all.` : "", table([
-    ["Tap", (gap) => gap.tap],
+    ["Tap", (gap) => html("span", { class: "name" }, gap.tap)],
     ["State", (gap) => stateOf(gap.state, TAP_TONES[gap.state])],
     ["From", when("from")],
     ["To", (gap) => `${gap.ongoing ? "not back by " : ""}${when("to")(gap)}`],
@@ -100,7 +100,7 @@ function tapHealth(reported, present) {
     flagged(wrongClock(tap), `${tenths(tap.clock_offset_us)} ± ${tenths(tap.clock_error_us)} ms`);
   const now = [["State", (tap) => tap.now && stateOf(tap.now.state, TAP_TONES[tap.now.state])], ["#Lag now", (tap) => millis(tap.now?.lag_us)]];
   return card("Taps", "Over the time range, troubled ones first. A tap's name opens the overview of what it saw.", table([
-    ["Tap", (tap) => html("a", { href: linkTo("overview", { tap: tap.tap }) }, tap.tap)],
+    ["Tap", (tap) => html("a", { class: "name", href: linkTo("overview", { tap: tap.tap }) }, tap.tap)],
     ["Site", (tap) => tap.site],
     ...(present ? now : []),
     ["#Connections", (tap) => html("a", { href: linkTo("connections", { tap: tap.tap }) }, exact(tap.connections))],

@@ -60,7 +60,11 @@ export function heatmap(allTaps, pairs, absent, only) {
 
   const runs = bands(taps);
   const side = SIZE / taps.length;
-  const short = (label) => (label.length > 16 ? `${label.slice(0, 15)}…` : label);
+  // Long names tend to begin alike, so what all of them begin with goes first.
+  const labels = runs.map(([label]) => label);
+  const common = [...labels[0]].findIndex((_, at) => labels.some((label) => label[at] !== labels[0][at]));
+  const ownPart = (label) => (common > 1 && labels.some((one) => one.length > 16) ? `…${label.slice(common)}` : label);
+  const short = (label) => ownPart(label).replace(/^(.{15}).{2,}$/u, "$1…");
   const margin = 12 + 6.5 * Math.max(...runs.map(([label]) => short(label).length));
   const upright = margin < SIZE / runs.length;
   const top = upright ? 20 : margin;

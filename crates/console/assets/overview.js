@@ -2,58 +2,81 @@
 
 import { chart } from "./chart.js";
 import { bytes, card, compact, exact, html, millis, percent, share, table, tile } from "./dom.js";
+import { chosen } from "./filters.js";
 import { heatmap, pairLink } from "./heatmap.js";
+import { linkAnchor, lossRate } from "./links.js";
 import { changed, linkTo, notes, problems, report, state } from "./query.js";
 
 const ROWS_LISTED = 5;
+const GROUPS_LISTED = 8;
 // The loss report keeps the retries of failed handshakes apart.
 const LOSSY = { established: "on", retransmitted: "on" };
 
 export const onlyTap = (tap) =>
   (tap ? [html("div", {}, "Only what ", html("b", {}, tap), " saw. ", html("a", { href: changed({ tap: null }) }, "Show all taps"))] : []);
 
+function onlySiteOrGroup(site, group) {
+  const line = (before, name, after) => html("div", { class: "name" }, before, html("b", {}, name), after, " The search for connections cannot keep this filter.");
+  return [
+    ...(site ? [line("Only what the taps of ", site, " saw. Servers are not counted by site.")] : []),
+    ...(group ? [line("Only connections with an end in ", group, ". Routes, links and servers are not counted by group.")] : []),
+  ];
+}
+
+// The sink knows only the groups that had traffic, so a mistyped name looks like a silent group.
+function absentGroup(group, groups, empty) {
+  const names = groups.map((row, at) => (at < GROUPS_LISTED ? row.group : "and more")).join(", ") || "none";
+  return card("No such group in this range", empty,
+    html("p", { class: "warn name" }, `The field Group has “${group}”. Groups with traffic: ${names}.`));
+}
+
 export async function overview(asked) {
   const sink = await asked;
   if (!sink.latest_minute) {
     return [card("No records yet", "", `Nothing has been exported to ${sink.address}. This page looks again every 10 s.`)];
   }
-  const [time, { tap }] = [sink.period, state()];
-  const ask = (kind, by, limit) => report(kind, { ...time, tap, by, limit });
-  const servers = Promise.all((tap ? [] : ["loss", "rtt", "handshakes"]).map((kind) => ask(kind, "server", ROWS_LISTED)));
+  const [time, { tap, site, group }] = [sink.period, chosen()];
+  const ask = (kind, by, limit) => report(kind, { ...time, tap, site, group, by, limit });
+  const isNarrowed = tap || site || group;
+  const servers = Promise.all((isNarrowed ? [] : ["loss", "rtt", "handshakes"]).map((kind) => ask(kind, "server", ROWS_LISTED)));
   const [pairs, taps, gaps, worstServers, links, lossByMinute, rttByMinute, [paths], [loss], [rtt], [handshakes]] = await Promise.all([
-    ask("asymmetry", "pair"),
+    group ? [] : ask("asymmetry", "pair"),
     report("taps", time),
     report("gaps", time),
     servers,
-    ask("loss", "link", ROWS_LISTED),
+    group ? [] : ask("loss", "link", ROWS_LISTED),
     ask("loss", "minute"),
     ask("rtt", "minute"),
     ...["asymmetry", "loss", "rtt", "handshakes"].map((kind) => ask(kind, "total")),
   ]);
-  const only = onlyTap(tap);
+  const only = [...onlyTap(tap), ...onlySiteOrGroup(site, group)];
   const absent = new Set(gaps.map((gap) => gap.tap));
   // An empty list speaks only for the taps that were there, and for the traffic that was used.
   const lacksFiles = problems.size || [...notes].some((note) => /^(Some traffic|The summaries) of/.test(note));
   const isWhole = !lacksFiles && !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
   const empty = isWhole ? "None seen." : "Unknown for what is missing or left out. None seen in the rest.";
+  if (!paths && group) return [absentGroup(group, await report("loss", { ...time, by: "group", limit: GROUPS_LISTED + 1 }), empty)];
   if (!paths) return [...only, card(isWhole ? "No traffic" : "Traffic", "", empty)];
 
   const captureGaps = (row) => (row.retransmitted_pct == null ? null : share(row.capture_gaps, row.packets));
   const lossSeries = [["retransmitted", (row) => row.retransmitted_pct], ["capture gaps", captureGaps]];
   const rttSeries = [["mean", (row) => row.rtt_mean_us], ["base", (row) => row.rtt_base_us]];
+  const charts = [
+    card("Loss", "Per 100 packets, without handshake retries. Capture gaps are what the taps missed, not what the network lost.",
+      chart(lossByMinute, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, ...LOSSY }))),
+    card("Round-trip time", "Means over connections. Base is each one's lowest, so the rest is queueing and delayed ACKs.",
+      chart(rttByMinute, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, established: "on" }))),
+  ];
+  const top = [...only, tiles(paths, loss, rtt, handshakes)];
+  if (group) return [...top, html("div", { class: "columns" }, charts)];
   return [
-    ...only,
-    tiles(paths, loss, rtt, handshakes),
+    ...top,
     html("div", { class: "columns" },
       card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
         heatmap(taps, pairs, absent, tap)),
-      html("div", { class: "stack" },
-        card("Loss", "Per 100 packets, without handshake retries. Capture gaps are what the taps missed, not what the network lost.",
-          chart(lossByMinute, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, ...LOSSY }))),
-        card("Round-trip time", "Means over connections. Base is each one's lowest, so the rest is queueing and delayed ACKs.",
-          chart(rttByMinute, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, established: "on" }))),
-        html("div", { class: "columns" }, worstPairs(pairs, paths.asymmetric_pct == null ? "Unknown." : empty), worstLinks(links, empty)))),
-    ...(tap ? [] : [serverCards(worstServers, empty)]),
+      html("div", { class: "stack" }, charts, worstLinks(links, empty))),
+    worstPairs(pairs, paths.asymmetric_pct == null ? "Unknown." : empty),
+    ...(isNarrowed ? [] : [serverCards(worstServers, empty)]),
   ];
 }
 
@@ -82,26 +105,20 @@ function tiles(paths, loss, rtt, handshakes) {
 
 function worstPairs(pairs, empty) {
   const columns = [
-    ["Out, back", (pair) => html("a", { href: pairLink(pair) }, `${pair.c2s_tap}, ${pair.s2c_tap}`)],
+    ["Out, back", (pair) => html("a", { class: "name", href: pairLink(pair) }, `${pair.c2s_tap}, ${pair.s2c_tap}`)],
     ["#Connections", (pair) => exact(pair.asymmetric)],
   ];
   return card("Most asymmetric pairs", "", table(columns, pairs.filter((pair) => pair.asymmetric).slice(0, ROWS_LISTED), empty));
 }
 
 function worstLinks(links, empty) {
-  const href = ({ upstream_tap: up, downstream_tap: down }) =>
-    linkTo("connections", down ? { link: `${up}>${down}` } : { tap: up, handshake: "half_open" });
-  const columns = [
-    ["Link", (link) => html("a", { href: href(link) }, `${link.upstream_tap} → ${link.downstream_tap ?? "?"}`)],
-    ["#Lost", (link) => exact(link.lost_between_taps)],
-    ["#Rate", (link) => (link.dead_since && !link.dead_until ? html("span", { class: "bad" }, "dead") : percent(link.lost_pct))],
-  ];
+  const columns = [["Link", linkAnchor], ["#Lost", (link) => exact(link.lost_between_taps)], ["#Rate", lossRate]];
   return card("Loss between taps", "", table(columns, links, empty));
 }
 
 function serverCards([loss, rtt, handshakes], empty) {
   const list = (title, rows, filter, ...columns) => {
-    const name = (row) => html("a", { href: linkTo("connections", { address: row.server, ...filter }) }, row.server);
+    const name = (row) => html("a", { class: "name", href: linkTo("connections", { address: row.server, ...filter }) }, row.server);
     const error = Math.max(0, ...rows.map((row) => row.error_pct));
     const note = error >= 100 ? "Some are known from only a part of their traffic." : `Counts may be off by up to ${percent(error)}.`;
     return card(title, error >= 1 ? note : "", table([["Server", name], ...columns], rows, empty));

@@ -22,6 +22,7 @@ export function linkTo(view, parameters = {}) {
 
 export function go(link) {
   history.pushState(null, "", link);
+  scrollTo(0, 0);
   dispatchEvent(new PopStateEvent("popstate"));
 }
 
@@ -42,14 +43,25 @@ export function cancelRequests() {
   return requests.signal;
 }
 
-export async function ask(path, parameters = {}) {
+// The server's refusal of what was asked, in the words of a form. The server itself names the command line's options.
+export class Refusal extends Error {
+  constructor(text) {
+    const capital = (words) => words.charAt(0).toUpperCase() + words.slice(1);
+    const labelOf = (name) => document.querySelector(`form [name="${name}"]`)?.closest("label").firstChild.textContent || capital(name);
+    const field = (_, value, name) => `“${value}” does not fit the field ${labelOf(name)}`;
+    super(capital(text.replace(/^invalid value '(.*)' for '--([\w-]+)[^']*'/, field).replace(", in quotes for the shell", "")));
+  }
+}
+
+// A request with a `deadline`, which is a signal, is for one card. Its notes are left to that card.
+export async function ask(path, parameters = {}, deadline = null) {
   // Without this, a password in the page's own address would make the browser refuse the request.
   const address = new URL(`api/${path}${search(parameters)}`, location.origin + location.pathname);
-  const response = await fetch(address, { signal: requests.signal });
-  if (!response.ok) throw new Error(await response.text());
+  const response = await fetch(address, { signal: deadline ? AbortSignal.any([requests.signal, deadline]) : requests.signal });
+  if (!response.ok) throw new (response.status === 400 ? Refusal : Error)(await response.text());
   const answer = await response.json();
   answer?.problems?.forEach((problem) => problems.add(problem));
-  answer?.notes?.forEach((note) => notes.add(note));
+  if (!deadline) answer?.notes?.forEach((note) => notes.add(note));
   return answer;
 }
 

@@ -6,7 +6,7 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const ASSETS: [(&str, &str, &str); 11] = [
+const ASSETS: [(&str, &str, &str); 13] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
@@ -14,8 +14,10 @@ const ASSETS: [(&str, &str, &str); 11] = [
     ("/chart.js", SCRIPT, include_str!("../assets/chart.js")),
     ("/connections.js", SCRIPT, include_str!("../assets/connections.js")),
     ("/dom.js", SCRIPT, include_str!("../assets/dom.js")),
+    ("/filters.js", SCRIPT, include_str!("../assets/filters.js")),
     ("/health.js", SCRIPT, include_str!("../assets/health.js")),
     ("/heatmap.js", SCRIPT, include_str!("../assets/heatmap.js")),
+    ("/links.js", SCRIPT, include_str!("../assets/links.js")),
     ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
     ("/query.js", SCRIPT, include_str!("../assets/query.js")),
 ];

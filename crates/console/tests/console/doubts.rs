@@ -58,8 +58,10 @@ async fn a_filter_is_applied_and_kept_or_is_said_not_to_be() {
     let health = render(&chromium, &server, "?view=health&tap=dc2-tap01").await;
     assert!(health.contains(">dc2-tap01</a>") && !health.contains(">dc3-tap01<"), "{health}");
     assert!(!health.contains("Not applied"), "{health}");
-    let overview = render(&chromium, &server, "?tap=dc2-tap01&site=dc1&group=mobile").await;
-    assert!(overview.contains("Not applied") && overview.contains(">site=dc1, group=mobile<"), "{overview}");
+    let health = render(&chromium, &server, "?view=health&tap=dc2-tap01&site=dc1&group=mobile").await;
+    assert!(health.contains("Not applied") && health.contains(">site=dc1, group=mobile<"), "{health}");
+    let overview = render(&chromium, &server, "?tap=dc2-tap01&port=443").await;
+    assert!(overview.contains("Not applied") && overview.contains(">port=443<"), "{overview}");
     assert!(overview.contains("only the row and column of dc2-tap01"), "{overview}");
     assert_eq!(link_with(&overview, "view=connections"), "?view=connections&tap=dc2-tap01");
     for (filter, cause) in [("retransmitted=false", "can only be on"), ("tap=typo", "no tap \"typo\"")] {

@@ -1,6 +1,7 @@
 mod access;
 mod browser;
 mod doubts;
+mod links;
 mod metrics;
 mod pages;
 mod server;

@@ -1,0 +1,24 @@
+// The form above every view, with its filters and its time range. It stands outside the view, so a refresh leaves it alone.
+
+import { html } from "./dom.js";
+import { changed, go, state } from "./query.js";
+
+// [parameter, label, width, example]
+const FILTERS = [["site", "Site", 9], ["tap", "Tap", 16], ["group", "Group", 11], ["link", "Link", 32, "upstream>downstream"]];
+const TIMES = [["from", "From (UTC)", 16, "2027-01-05 09:30"], ["to", "To (UTC)", 16, "the latest minute"], ["range", "Range", 4, "1h"]];
+
+// `names` are the filters that the view takes from this form.
+export function showFilters(names) {
+  const fields = [...FILTERS.filter(([name]) => names.includes(name)), ...TIMES];
+  const field = ([name, label, size, placeholder]) =>
+    html("label", {}, label, html("input", { name, size, placeholder, value: state()[name] ?? "", spellcheck: "false" }));
+  const submit = (event) => {
+    event.preventDefault();
+    go(changed(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim() || null]))));
+  };
+  document.getElementById("filters").replaceChildren(
+    html("form", { submit, "aria-label": "Filters" }, fields.map(field), html("button", { type: "submit" }, "Apply")));
+}
+
+// The filters in the address, as reports take them. An empty one is none.
+export const chosen = () => Object.fromEntries(FILTERS.map(([name]) => [name, state()[name] || null]));

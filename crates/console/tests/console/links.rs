@@ -1,0 +1,91 @@
+//! The way from an alert to a link, its minute and its customers, and the form that narrows a view.
+
+use std::sync::Arc;
+
+use crosstap_export::{Exporter, Labels, PrefixGroups};
+use crosstap_record::{Direction, Handshake, Record};
+use crosstap_report::parse_time;
+use crosstap_testkit::{PushWhole, find_program};
+
+use crate::browser::{link_with, render};
+use crate::server::Server;
+
+/// Three downloads after 10:00. Two lose segments on the way from `east` to `west`.
+async fn incident() -> Server {
+    let server = Server::start(None, None).await;
+    let taps = [("east", "oslo"), ("west", "oslo"), ("north", "bergen")];
+    let taps = taps.map(|(tap, site)| (tap.to_owned(), site.to_owned())).into();
+    let groups = PrefixGroups::parse("2001:db8:1::/48 mobile").unwrap();
+    let mut exporter = Exporter::new(Arc::new(Labels::new(taps, groups)));
+    let model = server.records.iter().find(|record| record.partial_reasons.is_empty()).unwrap();
+    for (client, minute, (up, down), lost) in
+        [(1, "01", (0, 1), 2), (2, "03", (0, 1), 9), (3, "03", (1, 2), 0)]
+    {
+        let time_us = parse_time(&format!("2027-01-15 10:{minute}:30")).unwrap();
+        let seen = Direction { packets: 100, taps: [up, down][..].into(), ..Direction::default() };
+        exporter.push_whole(&Record {
+            client: format!("[2001:db8:{client}::7]:1000").parse().unwrap(),
+            server: "[2001:db8:f::1]:443".parse().unwrap(),
+            first_seen_us: time_us,
+            last_seen_us: time_us,
+            handshake: Handshake::Complete,
+            rtt_taps: None,
+            c2s: seen.clone(),
+            s2c: Direction { lost_between_taps: Some(lost), lost_between: Some((up, down)), ..seen },
+            ..model.clone()
+        });
+    }
+    server.publish("n2", exporter).await;
+    server
+}
+
+#[tokio::test]
+async fn an_alerts_address_leads_to_the_link_its_minute_and_its_customers() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = incident().await;
+    let link = render(&chromium, &server, "?view=overview&link=east%3Ewest&range=15m").await;
+    for truth in [" → west</h1>", ">5.5%<", ">2027-01-15 10:03</a>", ">2001:db8:2::/48<", ">2001:db8:f::1<"]
+    {
+        assert!(link.contains(truth) && !link.contains("Not applied"), "{truth}: {link}");
+    }
+    assert!(link.find(">2001:db8:2::7<").unwrap() < link.find(">2001:db8:1::7<").unwrap(), "{link}");
+    assert!(link.contains("<span>Delay</span><b>–</b>"), "{link}");
+
+    let minute = render(&chromium, &server, &link_with(&link, "from=2027-01-15T10%3A03Z")).await;
+    assert!(minute.contains(">9%<") && !minute.contains(">2001:db8:1::7<"), "{minute}");
+    let connections = render(&chromium, &server, &link_with(&minute, "address=")).await;
+    assert!(connections.contains(">[2001:db8:2::7]:1000<"), "{connections}");
+}
+
+#[tokio::test]
+async fn links_are_ranked_and_a_site_or_a_group_narrows_a_view() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = incident().await;
+    let all = render(&chromium, &server, "?view=links&range=15m").await;
+    assert!(all.find(" → west<").unwrap() < all.find(">west → north<").unwrap(), "{all}");
+    let site = render(&chromium, &server, "?view=links&range=15m&site=bergen").await;
+    assert!(site.contains(">west → north<") && !site.contains(" → west<"), "{site}");
+    for (filter, connections) in [("site=oslo", 3), ("site=bergen", 1), ("group=mobile", 1)] {
+        let page = render(&chromium, &server, &format!("?view=overview&range=15m&{filter}")).await;
+        let tile = format!("<span>Connections</span><b>{connections}</b>");
+        assert!(page.contains(&tile) && !page.contains("Not applied"), "{filter}: {page}");
+    }
+}
+
+#[tokio::test]
+async fn a_filter_that_cannot_apply_is_explained_without_naming_options() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = incident().await;
+    for (address, cause) in [
+        ("view=links&group=mobile", "Links are not counted by prefix group"),
+        ("link=west>north&site=oslo", "One link cannot be narrowed"),
+        ("group=mobile&site=oslo", "not counted by tap or site"),
+        ("link=west", "“west” does not fit the field Link"),
+        ("from=noon", "“noon” does not fit the field From"),
+        ("link=north>west", "No such link in this range"),
+        ("group=mobil", "Groups with traffic: mobile."),
+    ] {
+        let page = render(&chromium, &server, &format!("?range=15m&{address}")).await;
+        assert!(page.contains(cause) && !page.contains("--") && !page.contains("shell"), "{address}: {page}");
+    }
+}
