@@ -37,11 +37,12 @@ function bands(taps) {
   return runs;
 }
 
-export const pairLink = ({ c2s_tap, s2c_tap }) =>
-  linkTo("connections", { "c2s-tap": c2s_tap, "s2c-tap": s2c_tap, path: "asymmetric" });
+export const pairLink = ({ c2s_tap, s2c_tap }, established) =>
+  linkTo("connections", { "c2s-tap": c2s_tap, "s2c-tap": s2c_tap, path: "asymmetric", established });
 
 // `absent` holds the names of the taps that were missing or retired. With `only`, just the pairs of that tap are known.
-export function heatmap(allTaps, pairs, absent, only) {
+// `linkOfPair` gives the address that a cell opens.
+export function heatmap(allTaps, pairs, absent, only, linkOfPair) {
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   const taps = allTaps.toSorted((a, b) => byName(a.site ?? "", b.site ?? "") || byName(a.tap, b.tap));
   const places = new Map(taps.map(({ tap }, index) => [tap, index]));
@@ -105,7 +106,7 @@ export function heatmap(allTaps, pairs, absent, only) {
     cursor.setAttribute("visibility", "hidden");
     hideTip();
   };
-  canvas.onclick = (event) => go(pairLink(under(event).pair));
+  canvas.onclick = (event) => go(linkOfPair(under(event).pair));
 
   const viewBox = `${-margin} ${-top} ${SIZE + margin + 2} ${SIZE + top + 8}`;
   return html("div", {},

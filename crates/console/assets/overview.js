@@ -5,7 +5,7 @@ import { bytes, card, compact, exact, html, millis, percent, share, table, tile 
 import { chosen } from "./filters.js";
 import { heatmap, pairLink } from "./heatmap.js";
 import { linkAnchor, lossRate } from "./links.js";
-import { changed, linkTo, notes, problems, report, state } from "./query.js";
+import { Refusal, changed, linkTo, notes, problems, report, state } from "./query.js";
 
 const ROWS_LISTED = 5;
 const GROUPS_LISTED = 8;
@@ -36,10 +36,15 @@ export async function overview(asked) {
     return [card("No records yet", "", `Nothing has been exported to ${sink.address}. This page looks again every 10 s.`)];
   }
   const [time, { tap, site, group }] = [sink.period, chosen()];
-  const ask = (kind, by, limit) => report(kind, { ...time, tap, site, group, by, limit });
+  const askOfAll = (kind, by, limit, more) => report(kind, { ...time, tap, site, group, by, limit, ...more });
+  // A scan or a flood would move loss, delay and asymmetry, so those are of established connections. Summaries before
+  // version 4 refuse that. Any other refusal comes again below.
+  const established = await askOfAll("asymmetry", "total", null, { established: "" })
+    .then(() => "", (error) => (error instanceof Refusal ? null : Promise.reject(error)));
+  const ask = (kind, by, limit) => askOfAll(kind, by, limit, kind === "handshakes" ? {} : { established });
   const isNarrowed = tap || site || group;
   const servers = Promise.all((isNarrowed ? [] : ["loss", "rtt", "handshakes"]).map((kind) => ask(kind, "server", ROWS_LISTED)));
-  const [pairs, taps, gaps, worstServers, links, lossByMinute, rttByMinute, [paths], [loss], [rtt], [handshakes]] = await Promise.all([
+  const [pairs, taps, gaps, worstServers, links, lossByMinute, rttByMinute, [routes], [resent], [rtt], [handshakes], [paths], [loss]] = await Promise.all([
     group ? [] : ask("asymmetry", "pair"),
     report("taps", time),
     report("gaps", time),
@@ -48,7 +53,9 @@ export async function overview(asked) {
     ask("loss", "minute"),
     ask("rtt", "minute"),
     ...["asymmetry", "loss", "rtt", "handshakes"].map((kind) => ask(kind, "total")),
+    ...["asymmetry", "loss"].map((kind) => askOfAll(kind, "total")),
   ]);
+  if (established == null) notes.add("Loss, delay and asymmetry include failed handshakes here, since summaries before version 4 do not tell them apart.");
   const only = [...onlyTap(tap), ...onlySiteOrGroup(site, group)];
   const absent = new Set(gaps.map((gap) => gap.tap));
   // An empty list speaks only for the taps that were there, and for the traffic that was used.
@@ -67,23 +74,25 @@ export async function overview(asked) {
     card("Round-trip time", "Means over connections. Base is each one's lowest, so the rest is queueing and delayed ACKs.",
       chart(rttByMinute, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, established: "on" }))),
   ];
-  const top = [...only, tiles(paths, loss, rtt, handshakes)];
+  const top = [...only, tiles({ paths, loss, handshakes }, { routes, resent, rtt }, established == null ? "" : " established")];
+  const linkOfPair = (pair) => pairLink(pair, established == null ? null : "on");
   if (group) return [...top, html("div", { class: "columns" }, charts)];
   return [
     ...top,
     html("div", { class: "columns" },
       card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
-        heatmap(taps, pairs, absent, tap)),
+        heatmap(taps, pairs, absent, tap, linkOfPair)),
       html("div", { class: "stack" }, charts, worstLinks(links, empty))),
-    worstPairs(pairs, paths.asymmetric_pct == null ? "Unknown." : empty),
+    worstPairs(pairs, linkOfPair, routes?.asymmetric_pct == null ? "Unknown." : empty),
     ...(isNarrowed ? [] : [serverCards(worstServers, empty)]),
   ];
 }
 
-function tiles(paths, loss, rtt, handshakes) {
+// The first totals are of all connections. The second are of those that `which` names, and absent if there are none.
+function tiles({ paths, loss, handshakes }, { routes = {}, resent = {}, rtt = {} }, which) {
   const also = (count, text) => (count ? `; ${compact(count)} ${text}` : "");
-  const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = paths;
-  const asymmetricNote = least === most ? `of ${compact(paths.symmetric + paths.asymmetric + paths.one_way)} answered`
+  const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = routes;
+  const asymmetricNote = least === most ? `of ${compact(routes.symmetric + routes.asymmetric + routes.one_way || 0)}${which || " answered"}`
     : `between ${percent(least ?? 0)} and ${percent(most)}, given what no tap saw`;
   const leftOut = loss.left_out_packets == null ? share(paths.partial, paths.partial + paths.connections)
     : share(loss.left_out_packets, loss.left_out_packets + loss.packets);
@@ -95,17 +104,17 @@ function tiles(paths, loss, rtt, handshakes) {
     rate("Established", handshakes.established_pct, percent,
       `of ${compact(handshakes.attempts)} attempts${also(handshakes.undetermined, "undetermined")}`),
     tile("Asymmetric", asymmetric == null && least !== most ? "Unknown" : percent(asymmetric), asymmetricNote, asymmetric == null && "warn"),
-    rate("Retransmitted", loss.retransmitted_pct, percent,
-      `of ${compact(loss.packets)} packets${also(loss.handshake_retries, "handshake retries apart")}`),
+    rate("Retransmitted", resent.retransmitted_pct, percent,
+      `of ${compact(resent.packets ?? 0)}${which} packets${also(loss.handshake_retries, "handshake retries apart")}`),
     rate("Round trip", rtt.rtt_mean_us, millis, `base ${millis(rtt.rtt_base_us)}`),
     tile("Left out", percent(leftOut),
       leftOut ? html("a", { href: linkTo("connections", { tap: state().tap, "partial-scope": "own_taps" }) }, leftOutNote) : leftOutNote,
       leftOut ? "warn" : "good"));
 }
 
-function worstPairs(pairs, empty) {
+function worstPairs(pairs, linkOfPair, empty) {
   const columns = [
-    ["Out, back", (pair) => html("a", { class: "name", href: pairLink(pair) }, `${pair.c2s_tap}, ${pair.s2c_tap}`)],
+    ["Out, back", (pair) => html("a", { class: "name", href: linkOfPair(pair) }, `${pair.c2s_tap}, ${pair.s2c_tap}`)],
     ["#Connections", (pair) => exact(pair.asymmetric)],
   ];
   return card("Most asymmetric pairs", "", table(columns, pairs.filter((pair) => pair.asymmetric).slice(0, ROWS_LISTED), empty));

@@ -1,9 +1,10 @@
 //! The way from an alert to a link, its minute and its customers, and the form that narrows a view.
 
+use std::process::Command;
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups};
-use crosstap_record::{Direction, Handshake, Record};
+use crosstap_record::{Direction, Handshake, Path, Record};
 use crosstap_report::parse_time;
 use crosstap_testkit::{PushWhole, find_program};
 
@@ -88,4 +89,44 @@ async fn a_filter_that_cannot_apply_is_explained_without_naming_options() {
         let page = render(&chromium, &server, &format!("?range=15m&{address}")).await;
         assert!(page.contains(cause) && !page.contains("--") && !page.contains("shell"), "{address}: {page}");
     }
+}
+
+#[tokio::test]
+async fn a_flood_moves_the_handshakes_and_not_the_asymmetry() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    let taps = vec![("east".to_owned(), "oslo".to_owned()), ("north".to_owned(), "bergen".to_owned())];
+    let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
+    let model = server.records.iter().find(|record| record.partial_reasons.is_empty()).unwrap();
+    let time_us = parse_time("2027-01-15 11:00:30").unwrap();
+    let seen = |tap| Direction { packets: 1, taps: [tap][..].into(), ..Direction::default() };
+    let flood = [(Handshake::HalfOpen, Path::Asymmetric, 1); 9];
+    for (handshake, path, back) in flood.into_iter().chain([(Handshake::Complete, Path::Symmetric, 0)]) {
+        let (first_seen_us, last_seen_us, c2s, s2c) = (time_us, time_us, seen(0), seen(back));
+        exporter.push_whole(&Record {
+            first_seen_us,
+            last_seen_us,
+            handshake,
+            path,
+            rtt_taps: None,
+            c2s,
+            s2c,
+            ..model.clone()
+        });
+    }
+    server.publish("n3", exporter).await;
+    let page = render(&chromium, &server, "?range=15m").await;
+    for (title, value) in [("Connections", "10"), ("Established", "10%"), ("Asymmetric", "0%")] {
+        assert!(page.contains(&format!("<span>{title}</span><b>{value}</b>")), "{title}: {page}");
+    }
+}
+
+#[tokio::test]
+async fn an_overview_of_old_summaries_says_that_it_includes_failed_handshakes() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../report/tests/upgraded/.");
+    assert!(Command::new("cp").args(["-r", sample]).arg(server.dir.path()).status().unwrap().success());
+    let page = render(&chromium, &server, "?to=2026-01-01T01:00").await;
+    assert!(page.contains("include failed handshakes") && page.contains("<span>Asymmetric</span>"), "{page}");
 }

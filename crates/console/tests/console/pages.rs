@@ -24,7 +24,10 @@ async fn the_overview_leads_to_the_connections_that_it_counts() {
     let start =
         overview.find("?view=connections&amp;c2s-tap=%3Cb+id%3Dtap%3E%26&amp;s2c-tap=dc2-tap01").unwrap();
     let link = overview[start..].split('"').next().unwrap().replace("&amp;", "&");
-    let asymmetric = server.records.iter().filter(|record| record.path == Route::Asymmetric);
+    let is_established =
+        |record: &&Record| !record.handshake.is_pending() && record.handshake != Handshake::Refused;
+    let asymmetric =
+        server.records.iter().filter(is_established).filter(|record| record.path == Route::Asymmetric);
     let expected =
         asymmetric.filter(|record| record.c2s.taps.contains(&0) && record.s2c.taps.contains(&1)).count();
     assert!(overview[start..].split("</tr>").next().unwrap().ends_with(&format!(">{expected}</td>")));
