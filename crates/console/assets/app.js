@@ -97,6 +97,7 @@ async function show() {
     const focused = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
     main.replaceChildren(...(problems.size ? [problemCard()] : []), ...unappliedCards(name), ...silenceCards(sink), ...noteCards(), ...content);
     if (focused) main.querySelector(`a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
+    main.dataset.view = name;
     main.removeAttribute("aria-busy");
     waiting.textContent = `The console has not answered. What is below is from ${new Date().toISOString().slice(11, 19)} UTC.`;
   };
