@@ -1,5 +1,6 @@
 //! `crosstap admin`: changes a running cluster's nodes, taps and settings.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anstream::println;
@@ -8,9 +9,12 @@ use crosstap_config::Config;
 use crosstap_net::AdminClient;
 use crosstap_node::plain_address;
 use crosstap_protocol::admin::{Admin, MaxLag, SettingsChange, TapSpec};
+use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::status::{Status, TapState};
 
 use crate::arguments::ConfigFile;
+
+const ABANDON_TRIES: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -248,14 +252,7 @@ fn check_exportable(status: &Status) -> anyhow::Result<()> {
 
 async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {
     let status = client.status().await?;
-    let (mut shards, files) = (status.unreadable_shards, status.unreadable_files);
-    shards.extend(
-        status
-            .stopped_shards
-            .iter()
-            .filter(|stop| stop.frozen)
-            .map(|stop| (stop.shard, stop.assigned_version)),
-    );
+    let (mut shards, mut files) = (lost_shards(&status), status.unreadable_files);
     let loss =
         format!("the open connections of {} shards, and {} unpublished files", shards.len(), files.len());
     if shards.is_empty() && files.is_empty() {
@@ -269,7 +266,27 @@ async fn abandon(client: &AdminClient, confirmed: bool) -> anyhow::Result<()> {
         return Ok(());
     }
     ensure!(confirmed, "this would lose {loss}; add --lose-data to go ahead");
-    client.change(Admin::Abandon { shards, files }).await?;
-    println!("Abandoned {loss}.");
-    Ok(())
+    // The order passes over a shard that has changed hands since `status`, so it is repeated for those.
+    for _ in 0..ABANDON_TRIES {
+        client.change(Admin::Abandon { shards: shards.clone(), files: std::mem::take(&mut files) }).await?;
+        let chosen = BTreeSet::from_iter(shards.iter().map(|&(shard, _)| shard));
+        shards = lost_shards(&client.status().await?);
+        shards.retain(|(shard, _)| chosen.contains(shard));
+        if shards.is_empty() {
+            println!("Abandoned {loss}.");
+            return Ok(());
+        }
+    }
+    bail!("{} shards keep changing hands, and are not abandoned yet; run this again", shards.len())
+}
+
+/// The shards that only `abandon` can empty, each with the version at which it was assigned.
+fn lost_shards(status: &Status) -> Vec<(ShardId, u64)> {
+    let frozen = status.stopped_shards.iter().filter(|stop| stop.frozen);
+    status
+        .unreadable_shards
+        .iter()
+        .copied()
+        .chain(frozen.map(|stop| (stop.shard, stop.assigned_version)))
+        .collect()
 }
