@@ -10,7 +10,7 @@ use crosstap_local::Launch;
 #[derive(clap::Args)]
 pub struct ConfigFile {
     /// The cluster's configuration file, with this node's, tap's or administrator's credentials beside it
-    #[arg(long = "config", global = true, value_name = "FILE")]
+    #[arg(id = "config", long = "config", global = true, value_name = "FILE")]
     #[arg(env = "CROSSTAP_CONFIG", default_value = FILE_NAME)]
     pub path: PathBuf,
 }

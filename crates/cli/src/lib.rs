@@ -8,6 +8,7 @@ mod commands;
 mod counters;
 mod declare_taps;
 mod generator;
+mod listing;
 mod log;
 mod output;
 mod prefix_list;
@@ -64,6 +65,8 @@ enum Command {
     Admin(admin::Args),
     /// Look up exported records
     Records(records::Args),
+    /// Look up the connections that are open now, with their figures so far
+    Connections(connections::Args),
     /// Summarise what was exported
     Report(report::Args),
     /// Serve the web console
@@ -113,6 +116,7 @@ fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
         Command::Status(args) => status::run(args),
         Command::Admin(args) => admin::run(args),
         Command::Records(args) => records::run(args),
+        Command::Connections(args) => connections::run(args),
         Command::Report(args) => report::run(args),
         Command::Console(args) => console::run(args),
         Command::Bench(args) => bench::run(*args),

@@ -22,7 +22,7 @@ pub(crate) struct FeedOutages {
     /// Sorted. A source's outages neither overlap nor touch.
     outages: Vec<Outage>,
     latest_end_us: u64,
-    cached: CachedOverlap,
+    pub cached: CachedOverlap,
     /// The earliest exposure among the connections that had a packet since `round_start_us`.
     round_exposure_us: u64,
     round_start_us: u64,
@@ -41,7 +41,7 @@ pub(crate) struct Outage {
 /// The last overlap that was computed, and the window starts and ends for which it holds too. While many taps
 /// are down, that saves a scan for nearly every record.
 #[derive(Default)]
-struct CachedOverlap {
+pub(crate) struct CachedOverlap {
     starts_us: Range<u64>,
     ends_us: Range<u64>,
     reasons: PartialReasons,

@@ -18,10 +18,13 @@ pub enum Service {
     Feed,
     /// Status and administration.
     Admin,
+    /// Questions about open connections.
+    Connections,
 }
 
 impl Service {
-    pub(crate) const ALL: [Self; 5] = [Self::Raft, Self::Control, Self::Copies, Self::Feed, Self::Admin];
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Raft, Self::Control, Self::Copies, Self::Feed, Self::Admin, Self::Connections];
 
     /// The ALPN name.
     pub(crate) fn protocol(self) -> String {
@@ -31,6 +34,7 @@ impl Service {
             Self::Copies => "copies",
             Self::Feed => "feed",
             Self::Admin => "admin",
+            Self::Connections => "connections",
         };
         format!("crosstap-{name}/{WIRE_VERSION}")
     }
@@ -39,7 +43,7 @@ impl Service {
         match identity {
             Identity::Node(_) => matches!(self, Self::Raft | Self::Control | Self::Copies),
             Identity::Tap(_) => self == Self::Feed,
-            Identity::Admin => self == Self::Admin,
+            Identity::Admin => matches!(self, Self::Admin | Self::Connections),
         }
     }
 }

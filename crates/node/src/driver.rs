@@ -12,7 +12,6 @@ use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::{SinkEvent, SinkJob};
 use crosstap_cluster::state::{ClusterState, StoredCommand};
-use crosstap_cluster::worker::Job;
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ObjectKey};
 use crosstap_protocol::messages::ToTap;
@@ -28,6 +27,7 @@ use crate::listener::Services;
 use crate::pack::Pack;
 use crate::reports::Reporter;
 use crate::sink::NodeSink;
+use crate::workers::Task;
 
 const TICK: Duration = Duration::from_micros(crosstap_timing::TICK_US);
 
@@ -38,7 +38,7 @@ pub struct Driver {
 
     pub clock: HostClock,
     pub services: Services,
-    pub workers: Vec<std::sync::mpsc::Sender<Job>>,
+    pub workers: Vec<std::sync::mpsc::Sender<Task>>,
     pub peers: Peers,
     /// Links of their own, since a slow sink's answers must hold up no fetch.
     pub witnesses: Peers,
@@ -133,7 +133,7 @@ impl Driver {
         while let Some(output) = self.node.poll() {
             match output {
                 Output::ToWorker { worker, job } => {
-                    self.workers[worker].send(job).expect("workers outlive the driver")
+                    self.workers[worker].send(Task::Job(job)).expect("workers outlive the driver")
                 }
                 Output::ToTap { link, message } => {
                     if self.taps.get(&link).is_some_and(|tap| tap.try_send(message).is_err()) {

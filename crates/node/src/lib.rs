@@ -1,6 +1,7 @@
 //! Runs a node: sockets, disks and threads around the cluster logic.
 
 mod admin;
+mod connections;
 mod copies;
 mod data_dir;
 mod direct_io;
@@ -136,6 +137,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         sink: sink.clone(),
         founder,
         joiner: Arc::default(),
+        workers: Arc::default(),
     };
     if let Some(addresses) = metrics_addresses {
         metrics::start(addresses, services.node.clone(), consensus.readiness(), sink.clone()).await?;
@@ -184,12 +186,14 @@ async fn join_and_serve(
         let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
         workers::spawn(index, Worker::new(&cluster, hash_key, budget_bytes), services.node.clone())
     });
+    let workers: Vec<_> = workers.collect::<Result<_, _>>()?;
+    services.workers.get_or_init(|| workers.clone());
     tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
     let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone());
     let mut driver = Driver {
         me,
-        workers: workers.collect::<Result<_, _>>()?,
+        workers,
         node: Node::new(
             me,
             cluster,

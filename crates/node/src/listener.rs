@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::sync::Arc;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, OnceLock, mpsc};
 use std::time::Duration;
 
 use crosstap_cluster::node::LinkId;
@@ -19,7 +18,8 @@ use crate::quota::{Limits, Quota};
 use crate::replica::Replica;
 use crate::sink::NodeSink;
 use crate::stripes::Joiner;
-use crate::{admin, copies, reports, tap_link};
+use crate::workers::Task;
+use crate::{admin, connections, copies, reports, tap_link};
 
 /// How many TLS handshakes may be under way, with one host and with all. Each ends within 5 s.
 const HANDSHAKES: Limits = Limits { each: 1024, all: 16_384 };
@@ -36,6 +36,8 @@ pub struct Services {
     pub sink: NodeSink,
     pub founder: Arc<Founder>,
     pub joiner: Arc<Mutex<Joiner>>,
+    /// Set once the node has joined the cluster.
+    pub workers: Arc<OnceLock<Vec<mpsc::Sender<Task>>>>,
 }
 
 pub async fn accept(listener: TcpListener, services: Services) {
@@ -79,6 +81,7 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
             copies::serve(name, link, disk, sink, &joiner, is_member).await
         }
         (Identity::Admin, Service::Admin) => admin::serve(link, &services).await,
+        (Identity::Admin, Service::Connections) => connections::serve(link, &services).await,
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
     match served {

@@ -1,6 +1,7 @@
 //! Holds the wire's version to what goes over the wire, so that nobody can change one and forget the other.
 
 use crosstap_cluster::state::{StoredCommand, StoredState};
+use crosstap_connections::{Answer, Question};
 use crosstap_consensus::RaftMessages;
 use crosstap_net::WIRE_VERSION;
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
@@ -43,6 +44,7 @@ fn the_version_ends_in_a_digest_of_every_message() {
         layout::<(ToNode, ToTap)>(),
         layout::<Report>(),
         layout::<(AdminRequest, AdminReply)>(),
+        layout::<(Question, Answer)>(),
         layout::<(RaftMessages, StoredCommand, StoredState)>(),
         layout::<(copies::Request, pack::Entry)>(),
     ];

@@ -25,7 +25,7 @@ mod view;
 mod worst_minutes;
 
 pub use community_id::community_id;
-pub use joined::{JoinLimits, Joined, find_connections};
+pub use joined::{JoinLimits, Joined, OpenPieces, find_connections};
 pub use load::latest_minute_us;
 pub use lookup::{Found, RecordFilter, find_records};
 pub use query::{By, Kind, Query};

@@ -1,6 +1,6 @@
 //! Finds records by address, port, tap and time.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -10,6 +10,7 @@ use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
 use crosstap_sink::{Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
 
 use crate::{ReportError, TimeRange, query};
 
@@ -18,10 +19,11 @@ const FILES_AT_ONCE: usize = 3;
 const ROW_GROUPS_AT_ONCE: usize = 8;
 
 /// A record must pass every filter that is set.
-#[derive(Clone, Debug, Default, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args, Serialize, Deserialize)]
 pub struct RecordFilter {
     /// An address or prefix that holds either endpoint; give two to find the connections between them
     #[arg(long = "address", visible_aliases = ["prefix", "ip"], value_name = "PREFIX", value_parser = parse_prefix)]
+    #[serde(with = "prefixes")]
     pub addresses: Vec<IpNet>,
     /// Either endpoint's port
     #[arg(long)]
@@ -71,6 +73,22 @@ pub struct RecordFilter {
     pub partial_scope: Option<PartialScope>,
 }
 
+/// Stores each prefix as its address and its length.
+mod prefixes {
+    use serde::{Deserializer, Serializer, de};
+
+    use super::{Deserialize, IpAddr, IpNet};
+
+    pub fn serialize<S: Serializer>(prefixes: &[IpNet], out: S) -> Result<S::Ok, S::Error> {
+        out.collect_seq(prefixes.iter().map(|prefix| (prefix.addr(), prefix.prefix_len())))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<IpNet>, D::Error> {
+        let pairs = Vec::<(IpAddr, u8)>::deserialize(input)?.into_iter();
+        pairs.map(|(address, len)| IpNet::new(address, len).map_err(de::Error::custom)).collect()
+    }
+}
+
 fn one_of<T: Copy + Send + Sync>(
     all: &'static [T],
     name: fn(T) -> &'static str,
@@ -97,10 +115,17 @@ impl RecordFilter {
         TimeRange { to_us: self.time.to_us.and_then(|to_us| to_us.checked_add(margin_us)), ..self.time }
     }
 
-    pub(crate) fn passes(&self, record: &Record, labels: &Labels) -> bool {
-        let (client, server) = (record.client.ip().to_canonical(), record.server.ip().to_canonical());
+    /// Judges by the addresses and the port alone. The order of the endpoints does not matter.
+    #[inline]
+    pub fn passes_endpoints(&self, endpoints: [SocketAddr; 2]) -> bool {
+        let [one, other] = endpoints.map(|endpoint| endpoint.ip().to_canonical());
         let holds =
             |index: usize, address| self.addresses.get(index).is_none_or(|prefix| prefix.contains(address));
+        (holds(0, &one) && holds(1, &other) || holds(0, &other) && holds(1, &one))
+            && self.port.is_none_or(|port| endpoints.iter().any(|endpoint| endpoint.port() == port))
+    }
+
+    pub fn passes(&self, record: &Record, labels: &Labels) -> bool {
         let saw = |filter: &Option<String>, taps: &Taps| {
             filter.as_ref().is_none_or(|name| taps.iter().any(|&tap| labels.tap_name(tap) == name))
         };
@@ -110,8 +135,7 @@ impl RecordFilter {
                 |(up, down)| self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down))),
             )
         };
-        (holds(0, &client) && holds(1, &server) || holds(0, &server) && holds(1, &client))
-            && self.port.is_none_or(|port| port == record.client.port() || port == record.server.port())
+        self.passes_endpoints([record.client, record.server])
             && (saw(&self.tap, &record.c2s.taps) || saw(&self.tap, &record.s2c.taps))
             && saw(&self.c2s_tap, &record.c2s.taps)
             && saw(&self.s2c_tap, &record.s2c.taps)

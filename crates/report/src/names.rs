@@ -78,8 +78,13 @@ impl Query {
 }
 
 impl RecordFilter {
+    /// The taps that it names.
+    pub fn taps(&self) -> Vec<&str> {
+        taps_of(&[&self.tap, &self.c2s_tap, &self.s2c_tap], &self.link)
+    }
+
     /// For a search that found nothing. Ask no sooner, since records may outlive the summaries that named their taps.
     pub async fn check_names(&self, sink: &Sink) -> Result<(), ReportError> {
-        check(sink, self.time, &taps_of(&[&self.tap, &self.c2s_tap, &self.s2c_tap], &self.link), None).await
+        check(sink, self.time, &self.taps(), None).await
     }
 }

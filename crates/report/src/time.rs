@@ -8,7 +8,7 @@ use crosstap_duration::{DurationError, parse_duration};
 use crosstap_export::layout::{MINUTE_US, minute_of};
 
 /// A range of time, in microseconds since the Unix epoch.
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
+#[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct TimeRange {
     /// Only events, or records last seen, at or after TIME: "2027-01-05 09:30" (UTC), RFC 3339, or an age such as 15m
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]

@@ -1,16 +1,16 @@
 //! `crosstap records`: looks up exported records.
 
-use std::io::BufWriter;
 use std::ops::ControlFlow;
 use std::time::Duration;
 
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
-use crosstap_report::text::{Format, RecordPrinter, Value};
-use crosstap_report::{JoinLimits, Joined, RecordFilter, community_id, find_connections, find_records};
+use crosstap_report::text::record_values;
+use crosstap_report::{JoinLimits, Joined, RecordFilter, find_connections, find_records};
 use crosstap_sink::{Order, Sink};
 use futures::TryStreamExt;
 
+use crate::listing::Listing;
 use crate::output;
 
 #[derive(clap::Args)]
@@ -32,48 +32,26 @@ pub struct Args {
     /// Seek pieces no further than this outside the time range, to read less [default: the whole sink]
     #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, requires = "joined")]
     margin: Option<Duration>,
-    // Gives the key by which other tools' flow logs can be matched. Off, since the column is derived, and not
-    // in the sink. Turn it on for such a match. The gain was not measured, and there is no journal entry.
-    /// Add a column with each connection's Community ID
-    #[arg(long)]
-    community_id: bool,
-    /// Stop after N rows
-    #[arg(long, value_name = "N")]
-    limit: Option<usize>,
-    /// How records are printed; a table shows the main columns only
-    #[arg(long, default_value = "table")]
-    format: Format,
+    #[command(flatten)]
+    listing: Listing,
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
     args.filter.check()?;
-    let extra = [args.joined.then_some("pieces"), args.community_id.then_some("community_id")];
-    let extra: Vec<_> = extra.into_iter().flatten().collect();
-    let mut printer =
-        RecordPrinter::with_extra(BufWriter::new(std::io::stdout().lock()), args.format, &extra)?;
-    printer.fit(output::screen_width());
-    let limit = args.limit.unwrap_or(usize::MAX);
-    let (mut printed, mut outcome) = (0, Ok(()));
-    let mut print = |record: &Record, pieces: Option<usize>, labels: &Labels| {
-        let pieces = pieces.map(|pieces| Value::Number(pieces as i64));
-        let id = args.community_id.then(|| Value::Text(community_id(record.client, record.server)));
-        outcome = printer.print_with_extra(record, labels, pieces.into_iter().chain(id));
-        printed += 1;
-        if outcome.is_ok() && printed < limit { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-    };
+    let mut rows = args.listing.start(args.joined, record_values)?;
+    let limit = args.listing.limit();
     let problems = if limit == 0 {
         Vec::new()
     } else if args.joined {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
-        let each = |found: Joined| print(&found.record, Some(found.pieces), found.labels);
+        let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);
         find_connections(&sink, args.filter.clone(), limits, each).await?
     } else {
-        each_record(&sink, args.filter.clone(), |record, labels| print(record, None, labels)).await?
+        each_record(&sink, args.filter.clone(), |record, labels| rows.print(record, None, labels)).await?
     };
-    outcome?;
-    printer.finish()?;
+    let printed = rows.finish()?;
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {
         args.filter.check_names(&sink).await?;

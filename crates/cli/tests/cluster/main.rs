@@ -5,6 +5,7 @@ mod agents;
 mod analyze;
 mod clocks;
 mod commands;
+mod connections;
 mod cut_off;
 mod distance;
 mod founding;

@@ -2,6 +2,7 @@
 
 mod counters;
 mod coverage;
+mod inspect;
 mod io;
 mod ownership;
 mod ration;
@@ -21,6 +22,7 @@ use crosstap_conntrack::{CaptureSpans, Schedule, Scratch};
 use crosstap_export::layout::minute_of;
 use crosstap_export::{Exporter, Labels};
 
+pub use inspect::{Inspector, Scan, Scanned};
 pub use io::{Cut, Done, Failure, Job, LargeStep, Outcome, Progress, ShardCut, ShardState};
 pub use ownership::is_sharded_under;
 pub use ration::Ration;

@@ -122,6 +122,11 @@ impl<const N: usize> Block<N> {
     #[inline]
     pub fn remove(&mut self, row: usize) -> HalfOpen {
         self.present[row / 64] &= !(1 << (row % 64));
+        self.state(row)
+    }
+
+    #[inline]
+    pub fn state(&self, row: usize) -> HalfOpen {
         match &self.states {
             States::Single { base_us, syns } => syns[row].half_open(*base_us),
             States::Whole(states) => states[row],

@@ -90,6 +90,18 @@ impl<const N: usize> BriefLog<N> {
         Some(self.blocks[position].remove(place.row.into()))
     }
 
+    /// A place for each row of each block, whether it is filled or not. A connection's place never rises.
+    pub fn places(&self) -> usize {
+        self.blocks.len() * ROWS
+    }
+
+    /// The connection at one of the [`places`](Self::places).
+    #[inline]
+    pub fn at(&self, place: usize) -> Option<(&[u8; N], HalfOpen)> {
+        let (block, row) = (&self.blocks[place / ROWS], place % ROWS);
+        Some((block.key(row)?, block.state(row)))
+    }
+
     /// Makes the index large enough for so many more `rows`.
     #[inline(always)]
     pub fn reserve(&mut self, rows: usize, hasher: &KeyHasher) {

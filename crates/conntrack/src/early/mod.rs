@@ -78,14 +78,19 @@ impl<const N: usize> Store<N> {
 }
 
 impl TrackerState {
-    fn export<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>, out: Emit) {
+    /// An open connection's record up to the horizon, with the marks of the outages so far.
+    pub fn record_so_far<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>) -> Record {
         let mut record = entry.record(self);
         let window = self.silent_before_us(self.exposure_us(&entry.conn, &record))..self.horizon_us;
         if record.resumed_from_us.is_some() {
             self.mark_earlier_taps(&entry.conn, &mut record, window.clone());
         }
         self.mark_hidden_tries(&mut record, window.clone());
-        let mut record = self.outages.with_marks(&mut record, window, Record::clone);
+        self.outages.with_marks(&mut record, window, Record::clone)
+    }
+
+    fn export<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>, out: Emit) {
+        let mut record = self.record_so_far(entry);
         if let Some(piece) = self.early.pieces.get(&Name::of(entry)) {
             piece.cut_from(&mut record);
         }
@@ -133,6 +138,16 @@ impl EarlyExports {
     #[inline]
     pub fn is_clear_of(&self, last_seen_us: u64) -> bool {
         self.pieces.is_empty() && !self.has_exported(last_seen_us)
+    }
+
+    /// Gives the record of a whole entry the marks that its early exports have.
+    pub fn mark_exported<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>, record: &mut Record) {
+        if self.has_exported(record.last_seen_us) {
+            mark(record, &self.taps);
+        }
+        if let Some(piece) = self.pieces.get(&Name::of(entry)) {
+            mark(record, &piece.taps);
+        }
     }
 
     /// Emits what no earlier record holds of an entry that closes with `record`.

@@ -12,7 +12,7 @@ pub(super) struct LaterPiece {
     /// `None` if the connection itself was not exported, but took over the packets of one that was.
     origin: Option<Origin>,
     /// The taps that were waited for.
-    taps: Taps,
+    pub taps: Taps,
     /// Of the lower endpoint and the higher one, since later packets can swap the roles.
     exported: [Exported; 2],
     rtt_samples: u32,

@@ -79,9 +79,9 @@ async fn each_party_is_known_by_its_certificate_and_gets_only_its_own_services()
         let allowed: &[Service] = match identity {
             Identity::Node(_) => &[Raft, Control, Copies],
             Identity::Tap(_) => &[Feed],
-            Identity::Admin => &[Admin],
+            Identity::Admin => &[Admin, Connections],
         };
-        for service in [Raft, Control, Copies, Feed, Admin] {
+        for service in [Raft, Control, Copies, Feed, Admin, Connections] {
             let (near, far) = meet(&cluster.tls(&identity), &server, service).await;
             let expected = allowed.contains(&service).then(|| (identity.clone(), service));
             assert_eq!(

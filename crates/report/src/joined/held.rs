@@ -39,7 +39,7 @@ fn began_us(record: &Record) -> u64 {
     record.resumed_from_us.unwrap_or(record.first_seen_us)
 }
 
-fn endpoints(record: &Record) -> [SocketAddr; 2] {
+pub fn endpoints(record: &Record) -> [SocketAddr; 2] {
     [record.client.min(record.server), record.client.max(record.server)]
 }
 

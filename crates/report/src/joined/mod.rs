@@ -6,6 +6,7 @@
 
 mod combine;
 mod held;
+mod open;
 mod version_1;
 
 use std::ops::ControlFlow;
@@ -19,6 +20,7 @@ use crosstap_record::Record;
 use crosstap_sink::{Order, Sink, SinkError, Source, audit};
 use futures::TryStreamExt;
 use held::{Held, Piece};
+pub use open::OpenPieces;
 
 use crate::lookup::search_files;
 use crate::{RecordFilter, ReportError, TimeRange};
@@ -55,7 +57,6 @@ pub async fn find_connections(
     each: impl FnMut(Joined) -> ControlFlow<()>,
 ) -> Result<Vec<Problem>, ReportError> {
     filter.check()?;
-    let RecordFilter { time, active, retransmitted, .. } = filter;
     let margin_us = u64::try_from(limits.margin.as_micros()).unwrap_or(u64::MAX);
     let last_seen = filter.last_seen(margin_us);
     let mut reader = Reader {
@@ -65,20 +66,7 @@ pub async fn find_connections(
         read: last_seen,
         problems: Vec::new(),
     };
-    let mut output = Output {
-        of_a_piece: [
-            RecordFilter { time, active, retransmitted: active && retransmitted, ..RecordFilter::default() },
-            RecordFilter { link: filter.link.clone(), ..RecordFilter::default() },
-            RecordFilter { retransmitted, ..RecordFilter::default() },
-        ],
-        of_the_row: RecordFilter {
-            link: None,
-            retransmitted: false,
-            time: TimeRange::default(),
-            ..filter.clone()
-        },
-        each,
-    };
+    let mut output = Output::new(&filter, each);
     let mut next_digest = Some(0);
     while let Some(first_digest) = next_digest {
         let mut held = Held::new(first_digest..=u64::MAX);
@@ -100,6 +88,29 @@ struct Output<F> {
 }
 
 impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
+    fn new(filter: &RecordFilter, each: F) -> Output<F> {
+        let RecordFilter { time, active, retransmitted, .. } = *filter;
+        Output {
+            of_a_piece: [
+                RecordFilter {
+                    time,
+                    active,
+                    retransmitted: active && retransmitted,
+                    ..RecordFilter::default()
+                },
+                RecordFilter { link: filter.link.clone(), ..RecordFilter::default() },
+                RecordFilter { retransmitted, ..RecordFilter::default() },
+            ],
+            of_the_row: RecordFilter {
+                link: None,
+                retransmitted: false,
+                time: TimeRange::default(),
+                ..filter.clone()
+            },
+            each,
+        }
+    }
+
     fn offer(&mut self, pieces: &[Record], labels: &Labels) -> ControlFlow<()> {
         if self.of_a_piece.iter().all(|filter| pieces.iter().any(|piece| filter.passes(piece, labels))) {
             let record = combine(pieces);

@@ -2,7 +2,7 @@
 
 use std::io::{self, Write};
 
-use crosstap_record::Record;
+use crosstap_record::{Ending, Record};
 
 use super::{Format, RowPrinter, Value};
 use crosstap_export::columns::{COLUMNS, Cell, Visitor};
@@ -66,7 +66,16 @@ impl<W: Write> RecordPrinter<W> {
         labels: &Labels,
         extra: impl IntoIterator<Item = Value>,
     ) -> io::Result<()> {
-        let values = record_values(record, labels).into_iter().zip(&self.shown);
+        self.print_values(record_values(record, labels), extra)
+    }
+
+    /// `values` has one for each of [`record_columns`].
+    pub fn print_values(
+        &mut self,
+        values: Vec<Value>,
+        extra: impl IntoIterator<Item = Value>,
+    ) -> io::Result<()> {
+        let values = values.into_iter().zip(&self.shown);
         let row: Vec<Value> =
             values.filter_map(|(value, &shown)| shown.then_some(value)).chain(extra).collect();
         self.rows.print(&row)
@@ -87,6 +96,16 @@ pub fn record_values(record: &Record, labels: &Labels) -> Vec<Value> {
     let mut collect = Collect { labels, values: Vec::with_capacity(COLUMNS.len()) };
     columns::visit(record, &mut collect);
     collect.values
+}
+
+/// The same for a connection that a node still holds. It has not fallen silent, so its `ending` is `open`, not `idle`.
+pub fn open_values(record: &Record, labels: &Labels) -> Vec<Value> {
+    let mut values = record_values(record, labels);
+    if record.ending == Ending::Idle {
+        let ending = record_columns().position(|name| name == "ending").expect("it is a column");
+        values[ending] = Value::Text("open".into());
+    }
+    values
 }
 
 struct Collect<'a> {

@@ -1,0 +1,53 @@
+//! `crosstap connections`: looks up the connections that the running nodes hold.
+
+use anyhow::ensure;
+use crosstap_connections::{Survey, Surveyor};
+use crosstap_report::text::open_values;
+use crosstap_report::{Joined, RecordFilter};
+use crosstap_sink::Sink;
+
+use crate::arguments::ConfigFile;
+use crate::listing::Listing;
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    config: ConfigFile,
+    #[command(flatten)]
+    filter: RecordFilter,
+    /// Changes nothing, since each connection is always one row; it is taken as `records` takes it
+    #[arg(long)]
+    joined: bool,
+    #[command(flatten)]
+    listing: Listing,
+}
+
+#[tokio::main]
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let (config, limit) = (args.config.load()?, args.listing.limit());
+    let sink = Sink::open_marked(&config.sink, None)?;
+    let Survey { pieces, position_us, has_more, mut doubts } =
+        Surveyor::new(&config)?.ask(&args.filter, limit).await?;
+    let mut rows = args.listing.start(true, open_values)?;
+    if limit > 0 {
+        let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);
+        doubts.extend(pieces.join(&sink, &args.filter, each).await);
+    }
+    let printed = rows.finish()?;
+    if has_more && printed < limit {
+        doubts.push("more connections match than the nodes send at once. Narrow the search".into());
+    }
+    if let Some(position_us) = position_us.filter(|_| args.listing.is_table()) {
+        let time = humantime::format_rfc3339_seconds(output::system_time(position_us));
+        eprintln!("crosstap: packets up to {time} are counted");
+    }
+    doubts.iter().for_each(|doubt| eprintln!("crosstap: {doubt}"));
+    ensure!(doubts.is_empty(), "the answer may not be whole");
+    if printed == 0 && limit > 0 {
+        eprintln!(
+            "crosstap: no open connection matches; `crosstap records` has those that ended or fell silent"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,75 @@
+//! How `records` and `connections` print their rows.
+
+use std::io::{self, BufWriter, StdoutLock};
+use std::ops::ControlFlow;
+
+use crosstap_export::Labels;
+use crosstap_record::Record;
+use crosstap_report::community_id;
+use crosstap_report::text::{Format, RecordPrinter, Value};
+
+use crate::output;
+
+#[derive(clap::Args)]
+pub struct Listing {
+    // Gives the key by which other tools' flow logs can be matched. Off, since the column is derived, and not
+    // in the sink. Turn it on for such a match. The gain was not measured, and there is no journal entry.
+    /// Add a column with each connection's Community ID
+    #[arg(long)]
+    community_id: bool,
+    /// Stop after N rows
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+    /// How records are printed; a table shows the main columns only
+    #[arg(long, default_value = "table")]
+    format: Format,
+}
+
+/// Gives a record's own columns.
+type Values = fn(&Record, &Labels) -> Vec<Value>;
+
+impl Listing {
+    pub fn limit(&self) -> usize {
+        self.limit.unwrap_or(usize::MAX)
+    }
+
+    pub fn is_table(&self) -> bool {
+        self.format == Format::Table
+    }
+
+    pub fn start(&self, is_joined: bool, values: Values) -> io::Result<Rows<'_>> {
+        let extra = [is_joined.then_some("pieces"), self.community_id.then_some("community_id")];
+        let extra: Vec<_> = extra.into_iter().flatten().collect();
+        let mut printer =
+            RecordPrinter::with_extra(BufWriter::new(io::stdout().lock()), self.format, &extra)?;
+        printer.fit(output::screen_width());
+        Ok(Rows { listing: self, printer, values, printed: 0, outcome: Ok(()) })
+    }
+}
+
+pub struct Rows<'a> {
+    listing: &'a Listing,
+    printer: RecordPrinter<BufWriter<StdoutLock<'static>>>,
+    values: Values,
+    printed: usize,
+    outcome: io::Result<()>,
+}
+
+impl Rows<'_> {
+    /// Breaks once the limit is reached, or printing has failed.
+    pub fn print(&mut self, record: &Record, pieces: Option<usize>, labels: &Labels) -> ControlFlow<()> {
+        let pieces = pieces.map(|pieces| Value::Number(pieces as i64));
+        let id = self.listing.community_id.then(|| Value::Text(community_id(record.client, record.server)));
+        self.outcome = self.printer.print_values((self.values)(record, labels), pieces.into_iter().chain(id));
+        self.printed += 1;
+        let goes_on = self.outcome.is_ok() && self.printed < self.listing.limit();
+        if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    }
+
+    /// Returns how many rows were printed.
+    pub fn finish(self) -> io::Result<usize> {
+        self.outcome?;
+        self.printer.finish()?;
+        Ok(self.printed)
+    }
+}

@@ -1,0 +1,42 @@
+//! What a node is asked, and what it answers.
+
+use std::time::Duration;
+
+use crosstap_protocol::ids::ShardId;
+use crosstap_record::Record;
+use crosstap_report::RecordFilter;
+use serde::{Deserialize, Serialize};
+
+/// A node keeps at most this many matches for a question, and as many later pieces that may match.
+pub const MAX_ROWS_PER_NODE: usize = 50_000;
+/// After this long a node answers with the shards that it has finished.
+pub const ANSWER_TIME: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    pub filter: RecordFilter,
+    /// The node stops looking once more than this many match.
+    pub rows: usize,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Answer {
+    /// The names of the taps, by id.
+    pub taps: Vec<String>,
+    pub shards: Vec<ShardAnswer>,
+    /// Whether matches were left out.
+    pub has_more: bool,
+    /// Whether later pieces were left out that do not match by themselves, but might once they are joined.
+    pub has_more_to_join: bool,
+    /// Whether a piece that came before one of these may not be in the sink yet.
+    pub is_sink_behind: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardAnswer {
+    pub shard: ShardId,
+    /// The capture time that its figures reach.
+    pub position_us: u64,
+    /// The open pieces that match, and the later pieces that have the wanted endpoints.
+    pub records: Vec<Record>,
+}

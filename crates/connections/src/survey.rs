@@ -1,0 +1,108 @@
+//! Merges the nodes' answers, and works out what they leave open.
+
+use std::collections::BTreeMap;
+
+use crosstap_export::Labels;
+use crosstap_protocol::ids::ShardId;
+use crosstap_report::OpenPieces;
+
+use crate::{Answer, ShardAnswer};
+
+/// A message names so many runs of shards at most.
+const RUNS_LISTED: usize = 32;
+
+/// What the cluster has said to one question.
+#[derive(Default)]
+pub struct Survey {
+    pub pieces: OpenPieces,
+    /// The capture time that the figures of all answering shards reach. `None` before any packet.
+    pub position_us: Option<u64>,
+    /// Whether more connections match than were sent.
+    pub has_more: bool,
+    /// Why connections or figures may be missing otherwise.
+    pub doubts: Vec<String>,
+}
+
+impl Survey {
+    /// Each of `answers` is a node's, or says why that node gave none.
+    pub fn of(shard_count: u16, answers: Vec<Result<Answer, String>>) -> Survey {
+        let (mut all, mut failures) = (Answer::default(), Vec::new());
+        for answer in answers {
+            let Ok(answer) = answer.map_err(|failure| failures.push(failure)) else { continue };
+            // A tap keeps its id, so the longest list has all the others' names.
+            all.taps = std::cmp::max_by_key(all.taps, answer.taps, Vec::len);
+            all.shards.extend(answer.shards);
+            all.has_more |= answer.has_more;
+            all.has_more_to_join |= answer.has_more_to_join;
+            all.is_sink_behind |= answer.is_sink_behind;
+        }
+        // Two nodes may answer for a shard that is moving. The one that has got further replaces the other.
+        all.shards.sort_by_key(|answer| answer.position_us);
+        let shards: BTreeMap<ShardId, ShardAnswer> =
+            all.shards.into_iter().map(|answer| (answer.shard, answer)).collect();
+        let silent: Vec<u16> = (0..shard_count).filter(|&id| !shards.contains_key(&ShardId(id))).collect();
+        let doubts = [
+            (!silent.is_empty()).then(|| describe_silence(&silent, shard_count, &failures)),
+            all.has_more_to_join.then(|| {
+                "too many connections have resumed to join them all, so some that match only by an earlier piece \
+                 may be missing. An address or a port narrows the search"
+                    .into()
+            }),
+            all.is_sink_behind.then(|| {
+                "the sink has yet to get the latest records, so connections that resumed may lack pieces".into()
+            }),
+        ];
+        let taps = all.taps.into_iter().map(|name| (name, String::new())).collect();
+        Survey {
+            position_us: shards.values().map(|answer| answer.position_us).min().filter(|&us| us > 0),
+            pieces: OpenPieces {
+                records: shards.into_values().flat_map(|answer| answer.records).collect(),
+                labels: Labels::new(taps, Default::default()),
+            },
+            has_more: all.has_more,
+            doubts: doubts.into_iter().flatten().collect(),
+        }
+    }
+}
+
+fn describe_silence(shards: &[u16], shard_count: u16, failures: &[String]) -> String {
+    let mut runs = shards.chunk_by(|one, next| one + 1 == *next).map(|run| match run {
+        [first, .., last] => format!("{first}-{last}"),
+        _ => run[0].to_string(),
+    });
+    let mut listed: Vec<_> = runs.by_ref().take(RUNS_LISTED).collect();
+    listed.extend(runs.next().map(|_| "and more".into()));
+    let cause = match failures {
+        [] => "They are moving, loading, stopped or too busy".into(),
+        _ => failures.join("; "),
+    };
+    let (count, listed) = (shards.len(), listed.join(", "));
+    format!(
+        "{count} of {shard_count} shards did not answer, so their connections are unknown: {listed}. {cause}"
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn answer(shards: &[u16], position_us: u64) -> Result<Answer, String> {
+        let shard = |&id| ShardAnswer { shard: ShardId(id), position_us, records: Vec::new() };
+        Ok(Answer { shards: shards.iter().map(shard).collect(), ..Answer::default() })
+    }
+
+    #[test]
+    fn shards_without_an_answer_are_named_with_the_cause() {
+        let survey = Survey::of(6, vec![answer(&[0, 4], 7), Err("node n2: no answer".into())]);
+        let doubt =
+            "4 of 6 shards did not answer, so their connections are unknown: 1-3, 5. node n2: no answer";
+        assert_eq!(survey.doubts, [doubt]);
+    }
+
+    #[test]
+    fn a_moved_shard_counts_once_and_its_old_owner_is_not_missed() {
+        let survey =
+            Survey::of(2, vec![answer(&[0, 1], 9), answer(&[1], 7), Err("node n3: no answer".into())]);
+        assert_eq!((survey.position_us, survey.doubts), (Some(9), vec![]));
+    }
+}

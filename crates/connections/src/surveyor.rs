@@ -1,0 +1,69 @@
+//! Asks all nodes at once.
+
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use crosstap_config::{Config, NodeEntry};
+use crosstap_net::{AdminClient, Client, Identity, MAX_ADMIN_FRAME_BYTES, Service, Target, Tls};
+use crosstap_protocol::messages;
+use crosstap_protocol::status::NodeStatus;
+use crosstap_report::{RecordFilter, ReportError};
+use futures::future::join_all;
+use tokio::time::timeout;
+
+use crate::{ANSWER_TIME, Answer, Question, Survey};
+
+/// All nodes together are asked for at most this many matches.
+const MAX_ROWS: usize = 200_000;
+/// The time to connect, and again the time for an answer to arrive once it is ready.
+const TRANSIT_TIME: Duration = Duration::from_micros(crosstap_timing::STATUS_TIMEOUT_US);
+
+pub struct Surveyor {
+    admin: AdminClient,
+    client: Client,
+    listed: Vec<NodeEntry>,
+}
+
+impl Surveyor {
+    /// It needs the administrator's credentials.
+    pub fn new(config: &Config) -> anyhow::Result<Surveyor> {
+        let tls = Tls::new(&config.credentials(&Identity::Admin)?)?;
+        let client = Client::new(tls, Service::Connections);
+        Ok(Surveyor { admin: AdminClient::new(config)?, client, listed: config.nodes.clone() })
+    }
+
+    /// Finds at least `rows` matches if there are so many, within the limits. It fails with a [`ReportError`] for a
+    /// wrong filter, and otherwise only if no node answers at all.
+    pub async fn ask(&self, filter: &RecordFilter, rows: usize) -> anyhow::Result<Survey> {
+        filter.check()?;
+        let status = self.admin.status_now().await?;
+        let taps: Vec<_> = status.taps.iter().map(|tap| tap.name.as_str()).collect();
+        if let Some(name) = filter.taps().into_iter().find(|name| !taps.contains(name)) {
+            let known = crosstap_config::some_of(&taps);
+            bail!(ReportError::UnknownName(format!("the cluster has no tap {name:?}. Its taps: {known}")));
+        }
+        let nodes: Vec<_> = status.nodes.iter().filter(|node| node.up || node.shards > 0).collect();
+        let question = &Question { filter: filter.clone(), rows: rows.min(MAX_ROWS / nodes.len().max(1)) };
+        let answers = nodes.into_iter().map(|node| async move {
+            self.ask_node(node, question).await.map_err(|error| format!("{error:#}"))
+        });
+        Ok(Survey::of(status.shards, join_all(answers).await))
+    }
+
+    async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<Answer> {
+        // The configuration may reach it under another address than its peers do.
+        let listed = self.listed.iter().filter(|entry| entry.name == node.name);
+        let target =
+            listed.fold(Target::new(&node.name, &node.address), |target, entry| target.or_at(&entry.address));
+        let (name, silence) = (format!("node {}", node.name), || format!("node {}: no answer", node.name));
+        let link = timeout(TRANSIT_TIME, self.client.connect(&target)).await.ok().with_context(silence)??;
+        let (mut reader, mut writer) = link.split();
+        let exchange = async {
+            writer.send(&[messages::encode(question)]).await?;
+            anyhow::Ok(messages::decode(
+                &reader.recv(MAX_ADMIN_FRAME_BYTES).await?.context("it closed the link")?,
+            )?)
+        };
+        timeout(ANSWER_TIME + TRANSIT_TIME, exchange).await.ok().with_context(silence)?.context(name)
+    }
+}

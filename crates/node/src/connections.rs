@@ -1,0 +1,178 @@
+//! The `Connections` service: searches the workers' shards. Its client is [`crosstap_connections::Surveyor`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::Context;
+use crosstap_cluster::worker::{Inspector, Scan, Scanned, Worker};
+use crosstap_connections::{ANSWER_TIME, Answer, MAX_ROWS_PER_NODE, Question, ShardAnswer};
+use crosstap_export::Labels;
+use crosstap_net::Link;
+use crosstap_packet::{FlowKey, Side};
+use crosstap_protocol::messages;
+use crosstap_record::Record;
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::listener::Services;
+use crate::replica::Replica;
+use crate::workers::Task;
+
+const MAX_QUESTION_BYTES: usize = 64 << 10;
+/// Further questions wait for their turn, within their time.
+static TURNS: Semaphore = Semaphore::const_new(2);
+
+pub async fn serve(link: Link, services: &Services) -> anyhow::Result<()> {
+    let (mut reader, mut writer) = link.split();
+    let deadline = Instant::now() + ANSWER_TIME;
+    let Some(frame) = timeout_at(deadline, reader.recv(MAX_QUESTION_BYTES)).await?? else { return Ok(()) };
+    let question = messages::decode(&frame)?;
+    let _turn = timeout_at(deadline, TURNS.acquire()).await.context("too many searches are under way")?;
+    let answer = tokio::select! {
+        answer = answer(question, services, deadline) => answer,
+        // The caller has left.
+        _ = reader.recv(0) => return Ok(()),
+    };
+    // This may take tens of milliseconds, and the runtime's threads also serve commits.
+    let bytes = tokio::task::spawn_blocking(move || messages::encode(&answer)).await?;
+    Ok(timeout(ANSWER_TIME, writer.send(&[bytes])).await??)
+}
+
+async fn answer(question: Question, services: &Services, deadline: Instant) -> Answer {
+    let [matches, to_join] = [question.rows.min(MAX_ROWS_PER_NODE), MAX_ROWS_PER_NODE].map(Room::new);
+    let query = Arc::new(Query { question, matches, to_join });
+    let (sender, mut finished) = mpsc::unbounded_channel();
+    for worker in services.workers.get().into_iter().flatten() {
+        let search = Search {
+            query: query.clone(),
+            scan: Scan::default(),
+            found: BTreeMap::new(),
+            finished: sender.clone(),
+        };
+        _ = worker.send(Task::Search(Box::new(search)));
+    }
+    drop(sender);
+    let mut shards = Vec::new();
+    while let Ok(Some(shard)) = timeout_at(deadline, finished.recv()).await {
+        shards.push(shard);
+    }
+    drop(finished);
+    let state = services.consensus.state();
+    let is_sink_behind =
+        timeout_at(deadline, await_earlier_pieces(&shards, state.clone())).await != Ok(Some(()));
+    let taps = state.borrow().0.current().taps.iter().map(|tap| tap.spec.name.clone()).collect();
+    Answer {
+        taps,
+        shards,
+        has_more: query.matches.is_exceeded(),
+        has_more_to_join: query.to_join.is_exceeded(),
+        is_sink_behind,
+    }
+}
+
+/// Waits until the sink has the pieces that came before those in `shards`. A piece closes before the next begins, so
+/// the commit that passes that beginning has put it in the outbox, or an earlier one has.
+async fn await_earlier_pieces(
+    shards: &[ShardAnswer],
+    mut state: watch::Receiver<Arc<Replica>>,
+) -> Option<()> {
+    let latest_resumption = |answer: &ShardAnswer| {
+        let later = answer.records.iter().filter(|record| record.resumed_from_us.is_some());
+        Some((answer.shard, later.map(|record| record.first_seen_us).max()?))
+    };
+    let resumed: Vec<_> = shards.iter().filter_map(latest_resumption).collect();
+    if resumed.is_empty() {
+        return Some(());
+    }
+    let is_committed = |replica: &Arc<Replica>| {
+        let cluster = replica.0.current();
+        resumed.iter().all(|&(shard, time_us)| cluster.shard(shard).position_us > time_us)
+    };
+    let cluster = state.wait_for(is_committed).await.ok()?.0.current();
+    let files: BTreeSet<_> = cluster.outbox().map(|file| file.object.id).collect();
+    let is_published =
+        |replica: &Arc<Replica>| !replica.0.current().outbox().any(|file| files.contains(&file.object.id));
+    state.wait_for(is_published).await.ok().map(drop)
+}
+
+/// What all workers share of one question.
+struct Query {
+    question: Question,
+    matches: Room,
+    /// For later pieces that do not match, but might once they are joined. They must not crowd the matches out.
+    to_join: Room,
+}
+
+/// Counts rows against a limit.
+struct Room {
+    rows: usize,
+    wanted: AtomicUsize,
+}
+
+impl Room {
+    fn new(rows: usize) -> Room {
+        Room { rows, wanted: AtomicUsize::new(0) }
+    }
+
+    fn take(&self) -> bool {
+        !self.is_exceeded() && self.wanted.fetch_add(1, Relaxed) < self.rows
+    }
+
+    fn is_exceeded(&self) -> bool {
+        self.wanted.load(Relaxed) > self.rows
+    }
+}
+
+/// One worker's share of a question.
+pub struct Search {
+    query: Arc<Query>,
+    scan: Scan,
+    /// In the shard that is being scanned. A connection that is shown again replaces itself.
+    found: BTreeMap<(FlowKey, u8), Record>,
+    finished: mpsc::UnboundedSender<ShardAnswer>,
+}
+
+impl Search {
+    /// Scans a bounded part of one shard. Returns false once it is finished, or nobody waits for it.
+    pub fn go_on(&mut self, worker: &mut Worker) -> bool {
+        let mut part = Part { query: &self.query, labels: &worker.labels(), found: &mut self.found };
+        match worker.inspect(&mut self.scan, &mut part) {
+            None => return false,
+            Some(Scanned::Part) => {}
+            Some(Scanned::Void) => self.found.clear(),
+            Some(Scanned::Whole { shard, position_us }) => {
+                let records = std::mem::take(&mut self.found).into_values().collect();
+                _ = self.finished.send(ShardAnswer { shard, position_us, records });
+            }
+        }
+        !self.finished.is_closed()
+    }
+}
+
+struct Part<'a> {
+    query: &'a Query,
+    labels: &'a Labels,
+    found: &'a mut BTreeMap<(FlowKey, u8), Record>,
+}
+
+impl Inspector for Part<'_> {
+    #[inline]
+    fn wants(&self, key: &FlowKey) -> bool {
+        let endpoints = [Side::Low, Side::High].map(|side| key.endpoint(side));
+        self.query.question.filter.passes_endpoints(endpoints) && !self.query.matches.is_exceeded()
+    }
+
+    fn take(&mut self, name: (FlowKey, u8), record: Record) {
+        let Query { question, matches, to_join } = self.query;
+        let is_kept = match question.filter.passes(&record, self.labels) {
+            _ if self.found.contains_key(&name) => true,
+            true => matches.take(),
+            false => record.resumed_from_us.is_some() && to_join.take(),
+        };
+        if is_kept {
+            self.found.insert(name, record);
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! Joins the pieces that nodes still hold with the earlier ones in the sink.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use crosstap_export::{Labels, Problem};
+use crosstap_packet::TapId;
+use crosstap_record::Record;
+use crosstap_sink::{Sink, SinkError, Source, audit};
+use tokio::time::timeout;
+
+use super::held::{Held, Piece, endpoints};
+use super::{Choice, Joined, Output, Reader};
+use crate::{RecordFilter, TimeRange};
+
+/// The search for earlier pieces gives up after this long.
+const JOIN_TIME: Duration = Duration::from_secs(10);
+/// It also gives up once it has found this many, which take about 200 MB.
+const MAX_EARLIER_PIECES: usize = 1_000_000;
+
+/// The latest piece of each of some open connections.
+#[derive(Default)]
+pub struct OpenPieces {
+    pub records: Vec<Record>,
+    pub labels: Labels,
+}
+
+impl OpenPieces {
+    /// Calls `each` with the whole connections that pass `filter`, until it breaks. The filter is applied as in
+    /// [`find_connections`](super::find_connections). Returns why the answer may not be whole.
+    ///
+    /// If the sink cannot be searched to the end, no piece is joined, so that `resumed_from` shows what each row lacks.
+    pub async fn join(
+        self,
+        sink: &Sink,
+        filter: &RecordFilter,
+        each: impl FnMut(Joined) -> ControlFlow<()>,
+    ) -> Vec<String> {
+        let OpenPieces { records, labels } = self;
+        let (later, first): (Vec<_>, _) =
+            records.into_iter().partition(|record| record.resumed_from_us.is_some());
+        let tap_ids: Vec<_> = (0..labels.tap_count() as TapId).collect();
+        let mut held = Held::new(0..=u64::MAX);
+        held.labels = labels;
+        let problems = match timeout(JOIN_TIME, hold_earlier(sink, filter, &later, &mut held)).await {
+            Ok(Ok(Some(problems))) => Ok(problems),
+            Ok(Err(error)) => Err(error.to_string()),
+            Ok(Ok(None)) | Err(_) => {
+                Err("there is too much to read. An address or a port narrows the search".into())
+            }
+        };
+        let doubts = match problems {
+            Ok(problems) => problems.iter().map(Problem::to_string).collect(),
+            Err(cause) => {
+                drop(held.take_connections());
+                vec![format!(
+                    "connections with resumed_from are shown and filtered without their earlier pieces: {cause}"
+                )]
+            }
+        };
+        later.into_iter().for_each(|record| held.add(Piece::new(record, false, 0), &tap_ids));
+        let mut output = Output::new(filter, each);
+        let mut connections = held.take_connections().chain(first.into_iter().map(|record| vec![record]));
+        _ = connections.try_for_each(|pieces| output.offer(&pieces, &held.labels));
+        doubts
+    }
+}
+
+/// Holds the pieces that came before the `later` ones. `None` if they are too many.
+async fn hold_earlier(
+    sink: &Sink,
+    filter: &RecordFilter,
+    later: &[Record],
+    held: &mut Held,
+) -> Result<Option<Vec<Problem>>, SinkError> {
+    let Some(to_us) = later.iter().map(|record| record.first_seen_us).max() else {
+        return Ok(Some(Vec::new()));
+    };
+    let time = TimeRange {
+        from_us: later.iter().filter_map(|record| record.resumed_from_us).min(),
+        to_us: Some(to_us),
+    };
+    let resumed_at_us: HashMap<_, _> = later
+        .iter()
+        .map(|record| ((endpoints(record), record.resumed_from_us), record.first_seen_us))
+        .collect();
+    let mut reader =
+        Reader { sink, filter: filter.clone(), version_1_reach_us: 0, read: time, problems: Vec::new() };
+    let mut count = 0;
+    let choose = |piece: &Piece, _: &Held, _: &Labels| {
+        // The sink may have the open piece too, if it was exported early or has closed meanwhile.
+        let resumed_at_us = resumed_at_us.get(&(endpoints(&piece.record), piece.began_us));
+        if resumed_at_us.is_none_or(|&at_us| at_us <= piece.record.last_seen_us) {
+            return Choice::Skip;
+        }
+        count += 1;
+        if count > MAX_EARLIER_PIECES { Choice::Stop } else { Choice::Hold }
+    };
+    reader.scan(time, held, usize::MAX, choose).await?;
+    reader.problems.extend(audit(sink, time.minutes(), Source::Records).await?);
+    Problem::keep_first_of_each_file(&mut reader.problems);
+    Ok((count <= MAX_EARLIER_PIECES).then_some(reader.problems))
+}
