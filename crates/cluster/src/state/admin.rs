@@ -200,7 +200,7 @@ impl ClusterState {
     pub(super) fn add_taps(&mut self, mut specs: Vec<TapSpec>) {
         specs.sort_by(|a, b| a.name.cmp(&b.name));
         let (from_us, lowest_us, declared_version) =
-            (self.uncommitted_time_us(), self.lowest_position_us(), self.version);
+            (self.added_tap_start_us(), self.lowest_position_us(), self.version);
         for spec in specs {
             match self.tap_named(&spec.name) {
                 Some(id) => {

@@ -11,9 +11,11 @@ use crosstap_protocol::spans::Spans;
 use super::*;
 use crosstap_timing::SECOND;
 
-/// How far above the committed positions a new tap or timeout starts while taps are feeding, to clear what is
+/// How far above the committed positions a new feed or timeout starts while taps are feeding, to clear what is
 /// analysed but not yet committed.
 const UNCOMMITTED_MARGIN_US: u64 = 5 * SECOND;
+/// The same for a tap that is added, whose packets are refused until then. With the default batch, the margin above is rounded up to 6 s.
+const ADDED_TAP_MARGIN_US: u64 = 4 * SECOND;
 
 impl ClusterState {
     pub fn apply(&mut self, command: &Command) {
@@ -349,9 +351,18 @@ impl ClusterState {
 
     /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.
     pub(super) fn uncommitted_time_us(&self) -> u64 {
+        self.past_committed_us(UNCOMMITTED_MARGIN_US)
+    }
+
+    /// Such a time for a tap that is added.
+    pub(super) fn added_tap_start_us(&self) -> u64 {
+        self.past_committed_us(ADDED_TAP_MARGIN_US)
+    }
+
+    fn past_committed_us(&self, margin_us: u64) -> u64 {
         let highest_us = self.highest_position_us();
         if self.has_live_tap() && highest_us > 0 {
-            self.layout.ceil(highest_us + UNCOMMITTED_MARGIN_US)
+            self.layout.ceil(highest_us + margin_us)
         } else {
             highest_us
         }

@@ -66,6 +66,16 @@ fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
 }
 
 #[test]
+fn an_added_tap_starts_two_default_batches_past_the_commits_and_three_in_an_old_log() {
+    let mut cluster = ClusterState::sample(&[10 * SECOND, 12 * SECOND]);
+    cluster.layout.step_us = crosstap_timing::DEFAULT_BATCH_US;
+    let mut old = v2::ClusterState::from(&cluster);
+    let add = cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
+    old.apply(&Command::Admin(add));
+    assert_eq!([cluster, old.upgrade()].map(|state| state.taps[1].from_us), [16 * SECOND, 18 * SECOND]);
+}
+
+#[test]
 fn a_retirement_in_the_log_of_release_0_5_0_does_what_it_did() {
     let mut stored = StoredState::V2(Box::new((&ClusterState::sample(&[10 * SECOND, 12 * SECOND])).into()));
     stored.apply(&crosstap_protocol::messages::decode(&[1, 6, 0, 7, 4, 1, b't']).unwrap());

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
-use crosstap_protocol::admin::{NodeSpec, TapSpec};
+use crosstap_protocol::admin::{Admin, AdminCommand, NodeSpec, TapSpec};
 use crosstap_protocol::ids::{ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
 use serde::{Deserialize, Serialize};
@@ -66,6 +66,13 @@ impl ClusterState {
     pub fn apply(&mut self, command: &Command) {
         let mut cluster = self.upgrade();
         cluster.apply(command);
+        // In these versions an added tap starts as late as a new timeout does.
+        if let Command::Admin(AdminCommand { change: Admin::AddTaps(_), .. }) = command {
+            let (from_us, version) = (self.upgrade().uncommitted_time_us(), cluster.version);
+            let added =
+                Arc::make_mut(&mut cluster.taps).iter_mut().filter(|tap| tap.declared_version == version);
+            added.for_each(|tap| tap.from_us = from_us);
+        }
         *self = ClusterState::from(&cluster);
     }
 
