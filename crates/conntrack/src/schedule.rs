@@ -66,6 +66,11 @@ impl Schedule {
         lapse_us(&self.periods, last_seen_us, Period::idle_us)
     }
 
+    /// For each change, the earliest last packet that it applies to. Only there can [`deadline_us`](Self::deadline_us) jump.
+    pub fn jumps_us(&self) -> impl Iterator<Item = u64> {
+        self.periods[1..].iter().map(|period| self.silent_before_us(period.from_us))
+    }
+
     /// At `horizon_us`, the connections last seen before the returned time have expired.
     pub fn silent_before_us(&self, horizon_us: u64) -> u64 {
         lapsed_before_us(&self.periods, horizon_us, Period::idle_us)

@@ -131,10 +131,8 @@ mod tests {
         world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node.status()
     }
 
-    /// `delay_us` gives a record's true delay from its last packet and its arrival, both in capture time.
-    /// Returns the late count.
-    #[track_caller]
-    fn assert_agrees(world: &World, totals: Totals, delay_us: impl Fn(u64, u64) -> u64) -> u64 {
+    /// Each record's last packet and delay. `delay_us` gives the delay from the last packet and the arrival, both in capture time.
+    fn delays_us(world: &World, delay_us: impl Fn(u64, u64) -> u64) -> Vec<(u64, u64)> {
         let mut delays_us = Vec::new();
         for (_, (bytes, at_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
             let at_us = world.capture_time_us(*at_us);
@@ -143,6 +141,13 @@ mod tests {
             };
             decode_records(bytes.clone(), &mut Labels::default(), keep).unwrap();
         }
+        delays_us
+    }
+
+    /// `delay_us` gives a record's true delay. Returns the late count.
+    #[track_caller]
+    fn assert_agrees(world: &World, totals: Totals, delay_us: impl Fn(u64, u64) -> u64) -> u64 {
+        let delays_us = delays_us(world, delay_us);
         let least = expected(
             world,
             delays_us.iter().map(|&(seen_us, us)| (seen_us, us.saturating_sub(SECOND * 3 / 4))),
@@ -349,6 +354,55 @@ mod tests {
         let max_lag = Some(MaxLag::Micros(60 * SECOND));
         scenario.changes.push((25 * SECOND, SettingsChange { max_lag, ..Default::default() }));
         assert!(late_records(&scenario, since_stall(20, 55)).0 > 100);
+    }
+
+    /// `idle-timeout` is 45 s from about the 35th second to the 53rd, and `usual_ms` before and after.
+    fn with_a_longer_timeout(usual_ms: u64, faults: &[(Kind, u64, u64)]) -> Scenario {
+        let mut scenario = scenario(faults);
+        scenario.rules.idle_timeout_us = usual_ms * 1000;
+        let set = |us| SettingsChange { idle_timeout_us: Some(us), ..Default::default() };
+        scenario.changes = vec![(30 * SECOND, set(45 * SECOND)), (48 * SECOND, set(usual_ms * 1000))];
+        scenario
+    }
+
+    fn cramped(mut scenario: Scenario) -> Scenario {
+        (scenario.cramped, scenario.tuning.usable_bytes) = (true, 130_000);
+        scenario
+    }
+
+    #[test]
+    fn records_that_take_over_30_s_under_a_longer_timeout_are_not_late() {
+        let scenario = cramped(with_a_longer_timeout(18_000, &[]));
+        let worst_us = std::cell::Cell::new(0);
+        let delay_us = |world: &World, seen_us, at_us: u64| {
+            let delay_us = at_us.saturating_sub(batch_end_us(world, seen_us));
+            worst_us.set(delay_us.max(worst_us.get()));
+            delay_us
+        };
+        assert_eq!(late_records(&scenario, delay_us).0, 0);
+        assert!(worst_us.get() > 33 * SECOND);
+    }
+
+    #[test]
+    fn the_last_records_that_a_shorter_timeout_closed_do_not_get_the_deadline_of_the_next() {
+        // Neither timeout is a whole number of buckets.
+        for usual_ms in [17_900, 18_100] {
+            let scenario = with_a_longer_timeout(usual_ms, &[(Kind::SinkOutage, 30, 20)]);
+            assert!(late_records(&scenario, since_last_batch).0 > 100);
+        }
+    }
+
+    /// See journal/looser-checks.md.
+    #[test]
+    #[should_panic(expected = "late records are not counted")]
+    fn a_shorter_timeout_moves_the_deadline_of_evicted_records_that_wait_for_the_sink() {
+        let scenario = cramped(with_a_longer_timeout(18_000, &[(Kind::SinkOutage, 30, 50)]));
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run().unwrap();
+        let least_us = |seen_us, at_us: u64| at_us.saturating_sub(batch_end_us(&world, seen_us) + SECOND);
+        let late = expected(&world, delays_us(&world, least_us).into_iter()).0;
+        assert!(world.raft.cluster.totals.late_records >= late, "late records are not counted");
     }
 
     #[test]

@@ -1,7 +1,9 @@
 //! Counts of what a worker has done since its last cut.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Ending, Record};
 use crosstap_slice::Grid;
@@ -20,21 +22,29 @@ const MAX_BUCKETS: usize = 128;
 pub struct WorkCounters {
     pub totals: Totals,
     pub gaps: BTreeMap<TapId, Spans>,
-    /// Pairs of a time and a number of records, oldest first.
-    pub last_seen: Vec<(u64, u64)>,
-    /// How much time one of those stands for.
-    pub bucket_us: u64,
+    /// Spans of time, each with the number of records that were last seen in it, oldest first.
+    pub last_seen: Vec<(Range<u64>, u64)>,
+    /// How long one of those is at most.
+    bucket_us: u64,
+    /// A bucket also ends where a change of the timeout makes the deadlines jump.
+    pub schedule: Schedule,
 }
 
 impl WorkCounters {
     /// The buckets follow the grid, as watermarks do. Where a tap fell silent, deadlines on the two sides of a
     /// grid line begin far apart.
-    pub fn new(step_us: u64) -> WorkCounters {
+    pub fn new(step_us: u64, schedule: &Schedule) -> WorkCounters {
         let mut bucket_us = step_us;
         while bucket_us > BUCKET_US && bucket_us.is_multiple_of(2) {
             bucket_us /= 2;
         }
-        WorkCounters { totals: Totals::default(), gaps: BTreeMap::new(), last_seen: Vec::new(), bucket_us }
+        WorkCounters {
+            totals: Totals::default(),
+            gaps: BTreeMap::new(),
+            last_seen: Vec::new(),
+            bucket_us,
+            schedule: schedule.clone(),
+        }
     }
 
     #[inline]
@@ -58,13 +68,13 @@ impl WorkCounters {
         for (&tap, gaps) in &other.gaps {
             gaps.within(0..u64::MAX).for_each(|gap| self.gaps.entry(tap).or_default().insert(gap));
         }
-        other.last_seen.iter().for_each(|&(bucket_us, records)| self.count_last_seen(bucket_us, records));
+        other.last_seen.iter().for_each(|(span_us, records)| self.count_last_seen(span_us.start, *records));
     }
 
     #[inline]
     fn count_last_seen(&mut self, time_us: u64, records: u64) {
-        let index = self.last_seen.partition_point(|&(start_us, _)| start_us + self.bucket_us <= time_us);
-        match self.last_seen.get_mut(index).filter(|(start_us, _)| *start_us <= time_us) {
+        let index = self.last_seen.partition_point(|(span_us, _)| span_us.end <= time_us);
+        match self.last_seen.get_mut(index).filter(|(span_us, _)| span_us.start <= time_us) {
             Some((_, count)) => *count += records,
             None => self.add_bucket(index, time_us, records),
         }
@@ -72,11 +82,20 @@ impl WorkCounters {
 
     #[cold]
     fn add_bucket(&mut self, index: usize, time_us: u64, records: u64) {
-        self.last_seen.insert(index, (Grid::new(self.bucket_us).floor(time_us), records));
-        if self.last_seen.len() > MAX_BUCKETS {
+        let start_us = Grid::new(self.bucket_us).floor(time_us);
+        let span_us =
+            self.schedule.jumps_us().fold(start_us..start_us + self.bucket_us, |span_us, jump_us| {
+                if jump_us <= time_us {
+                    span_us.start.max(jump_us)..span_us.end
+                } else {
+                    span_us.start..span_us.end.min(jump_us)
+                }
+            });
+        self.last_seen.insert(index, (span_us, records));
+        if self.last_seen.len() > MAX_BUCKETS + self.schedule.jumps_us().count() {
             self.bucket_us *= 2;
-            for (time_us, records) in std::mem::take(&mut self.last_seen) {
-                self.count_last_seen(time_us, records);
+            for (span_us, records) in std::mem::take(&mut self.last_seen) {
+                self.count_last_seen(span_us.start, records);
             }
         }
     }
@@ -85,26 +104,32 @@ impl WorkCounters {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::state::tests::RULES;
     use crosstap_timing::SECOND;
 
     #[test]
     fn no_bucket_holds_packets_of_two_steps() {
         for step_us in [100, 250, 2000].map(|ms| ms * MILLISECOND) {
-            let mut counters = WorkCounters::new(step_us);
+            let mut counters = WorkCounters::new(step_us, &RULES.into());
             [7 * step_us, 7 * step_us - 1, 7 * step_us + 1]
                 .into_iter()
                 .for_each(|us| counters.count_last_seen(us, 1));
-            assert_eq!(counters.last_seen, [(7 * step_us - step_us.min(BUCKET_US), 1), (7 * step_us, 2)]);
+            let (line_us, bucket_us) = (7 * step_us, step_us.min(BUCKET_US));
+            assert_eq!(
+                counters.last_seen,
+                [(line_us - bucket_us..line_us, 1), (line_us..line_us + bucket_us, 2)]
+            );
         }
     }
 
     #[test]
     fn every_record_of_a_file_can_be_counted_late() {
-        let (mut first, mut second) = (WorkCounters::new(BUCKET_US), WorkCounters::new(BUCKET_US));
+        let [mut first, mut second] = [(); 2].map(|()| WorkCounters::new(BUCKET_US, &RULES.into()));
         (0..60_000).for_each(|ms| first.count_last_seen(ms * MILLISECOND, 1));
         (0..100).for_each(|second_of| second.count_last_seen(second_of * SECOND, 1));
         first.add(&second);
-        let before = |time_us| first.last_seen.iter().filter(|b| b.0 < time_us).map(|b| b.1).sum::<u64>();
+        let before =
+            |time_us| first.last_seen.iter().filter(|b| b.0.start < time_us).map(|b| b.1).sum::<u64>();
         assert_eq!(before(u64::MAX), 60_100);
         assert!((30_030..31_200).contains(&before(30 * SECOND)));
         assert!(first.last_seen.len() <= MAX_BUCKETS);

@@ -113,7 +113,7 @@ impl Worker {
             minutes: BTreeSet::new(),
             progress: Progress::default(),
             scratch: Scratch::default(),
-            counters: WorkCounters::new(cluster.layout.step_us),
+            counters: WorkCounters::new(cluster.layout.step_us, &cluster.settings.schedule),
             delta_bytes: 0,
             packets: 0,
             has_failed: false,
@@ -226,6 +226,11 @@ impl Worker {
         self.shards.get(&id)?.next_large_step(id)
     }
 
+    /// The shards whose connections the end of all feeds has closed, each with its position.
+    pub fn ended_shards(&self) -> impl Iterator<Item = (ShardId, u64)> {
+        self.shards.iter().filter(|(_, shard)| shard.ended).map(|(&id, shard)| (id, shard.position_us))
+    }
+
     pub fn poll(&mut self) -> Option<Done> {
         self.done.pop_front()
     }
@@ -265,7 +270,7 @@ impl Worker {
     fn discard_output(&mut self) {
         self.exporter = Exporter::new(self.labels.clone());
         self.minutes.clear();
-        (self.counters, self.delta_bytes) = (WorkCounters::new(self.layout.step_us), 0);
+        (self.counters, self.delta_bytes) = (WorkCounters::new(self.layout.step_us, &self.schedule), 0);
     }
 
     fn shard_ids(&self, is_chosen: impl Fn(&Shard) -> bool) -> Vec<ShardId> {
@@ -297,7 +302,7 @@ impl Worker {
 
     fn set_schedule(&mut self, schedule: Schedule) {
         let Some(from_us) = schedule.departs_from_us(&self.schedule) else { return };
-        self.schedule = schedule;
+        (self.counters.schedule, self.schedule) = (schedule.clone(), schedule);
         if self.shards.values().any(|shard| shard.position_us > from_us) {
             return self.emit(Outcome::Overtaken);
         }
@@ -394,7 +399,8 @@ impl Worker {
         self.minutes.clear();
         (self.delta_bytes, self.has_due) = (0, false);
         self.packets += self.counters.totals.packets;
-        let counters = std::mem::replace(&mut self.counters, WorkCounters::new(self.layout.step_us));
+        let counters =
+            std::mem::replace(&mut self.counters, WorkCounters::new(self.layout.step_us, &self.schedule));
         let cut = Cut { shards, chunk: self.exporter.cut(), counters };
         self.emit(Outcome::Cut(Box::new(cut)));
         self.report_progress();
