@@ -47,8 +47,8 @@ pub enum Note {
     TapSilent { tap: String, from_us: u64, until_us: u64 },
     /// The tap ran throughout, but more than `max-lag` behind the others.
     TapTooLate { tap: String },
-    /// The tap was not declared before its first counted packet.
-    TapAdded { tap: String },
+    /// The tap was not declared before its first counted packet. `admin add-tap` ran from `from_us` until `until_us`.
+    TapAdded { tap: String, from_us: u64, until_us: u64 },
     /// The tap was not declared after its last counted packet.
     TapRetired { tap: String },
     /// Nothing could be exported, because the sink or too many nodes were down.
@@ -110,6 +110,8 @@ pub struct Spooled {
     pub tap: TapId,
     pub step_us: u64,
     pub slice: Slice,
+    /// Its spool warns that it may be in a record all the same.
+    pub is_doubtful: bool,
 }
 
 /// Tap ids are the traffic's tap indices throughout.
@@ -245,7 +247,8 @@ fn read_spools(dir: &Path, labels: &Labels) -> anyhow::Result<Vec<Spooled>> {
     for file in fs::read_dir(dir)? {
         let file = file?;
         let name = file.file_name().to_string_lossy().into_owned();
-        let stem = name.strip_suffix(".lost.spool").or(name.strip_suffix(".doubtful.spool"));
+        let doubtful = name.strip_suffix(".doubtful.spool");
+        let (stem, is_doubtful) = (doubtful.or(name.strip_suffix(".lost.spool")), doubtful.is_some());
         let Some((tap, _time)) = stem.and_then(|stem| stem.rsplit_once('.')) else {
             continue;
         };
@@ -254,7 +257,12 @@ fn read_spools(dir: &Path, labels: &Labels) -> anyhow::Result<Vec<Spooled>> {
             let mut reader = SpoolReader::new(File::open(file.path())?)?;
             while let Some(entry) = reader.next_entry()? {
                 let slices = reader.read(&entry)?.slices.into_iter();
-                spooled.extend(slices.map(|slice| Spooled { tap, step_us: entry.from_us, slice }));
+                spooled.extend(slices.map(|slice| Spooled {
+                    tap,
+                    step_us: entry.from_us,
+                    slice,
+                    is_doubtful,
+                }));
             }
             Ok(())
         };

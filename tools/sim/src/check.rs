@@ -7,6 +7,7 @@ use crosstap_cluster::state::{ClusterState, Tap};
 use crosstap_export::decode_records;
 use crosstap_export::layout::RecordPath;
 use crosstap_packet::FlowKey;
+use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::{Sharding, runs};
@@ -172,24 +173,15 @@ fn whole_records_are_right(
     exported: &Exported,
 ) -> Result<(), Violation> {
     no_whole_record_lacks_part_of_a_tap(world, reference, exported)?;
-    let Reference { records, with_earlier_ends, undecided, ends_in_the_past, .. } = reference;
-    let (usual, others) = (by_key(records), Vec::from_iter(with_earlier_ends.iter().map(|all| by_key(all))));
+    let Reference { records, with_other_ends, undecided, ends_in_the_past, .. } = reference;
+    let usual = by_key(records);
+    let others = BTreeMap::from_iter(with_other_ends.iter().map(|(ends, all)| (ends, by_key(all))));
     let sharding = Sharding::new(HASH_KEY, world.scenario.layout.shards);
-    // All of a shard's keys have the same history.
-    for shard in 0..world.scenario.layout.shards {
-        let keys =
-            exported.iter().filter(|(key, _)| sharding.shard_of(key) == shard && !undecided.contains(key));
-        let compare = |right: &BTreeMap<_, Vec<_>>| {
-            keys.clone().try_for_each(|(key, records)| {
-                let records: Vec<_> = records.iter().map(|(record, _)| record).collect();
-                compare(&records, right.get(key).map_or(&[][..], Vec::as_slice), *ends_in_the_past)
-            })
-        };
-        if !others.iter().any(|other| compare(other).is_ok()) {
-            compare(&usual)?;
-        }
-    }
-    Ok(())
+    exported.iter().filter(|(key, _)| !undecided.contains(key)).try_for_each(|(key, records)| {
+        let right = others.get(&world.ends.of(ShardId(sharding.shard_of(key)))).unwrap_or(&usual);
+        let records: Vec<_> = records.iter().map(|(record, _)| record).collect();
+        compare(&records, right.get(key).map_or(&[][..], Vec::as_slice), *ends_in_the_past)
+    })
 }
 
 fn by_key(records: &[Record]) -> BTreeMap<FlowKey, Vec<&Record>> {

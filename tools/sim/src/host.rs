@@ -14,6 +14,7 @@ use crosstap_timing::MILLISECOND;
 use rand::Rng;
 
 use crate::disk::{Call, Disk, is_intact};
+use crate::ends::WorkersEnds;
 use crate::links::{Inbound, Stream};
 use crate::marks::FIRST_SINK;
 use crate::network::Party;
@@ -57,6 +58,7 @@ struct Thread {
     worker: Worker,
     jobs: VecDeque<Job>,
     busy_until_us: u64,
+    ends: WorkersEnds,
 }
 
 impl Process {
@@ -135,14 +137,20 @@ impl World<'_> {
         let process = process.as_mut().expect("outputs do not kill");
         let mut results = Vec::new();
         // Workers get an uneven share of time, so that cuts find them at any point.
-        for (index, Thread { worker, jobs, busy_until_us }) in process.workers.iter_mut().enumerate() {
+        for (index, Thread { worker, jobs, busy_until_us, ends }) in process.workers.iter_mut().enumerate() {
             if now_us < *busy_until_us {
                 continue;
             }
             for _ in 0..self.rng.random_range(0..8) * (1 + self.scenario.taps / 4) {
+                let work = |worker: &mut Worker| {
+                    worker.work_observed(|shard, step_us| Bug::strike(self.bug, shard, step_us))
+                };
                 match jobs.pop_front() {
-                    Some(job) => worker.handle(job),
-                    None if worker.work_observed(|shard, step_us| Bug::strike(self.bug, shard, step_us)) => {}
+                    Some(job) => {
+                        ends.note_job(&job, &mut self.ends);
+                        worker.handle(job)
+                    }
+                    None if ends.watch(worker, self.scenario.layout.step_us, work) => {}
                     None => break,
                 }
             }
@@ -172,7 +180,12 @@ impl World<'_> {
         let worker = || Worker::new(&cluster, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
         let mut process = Process {
             workers: (0..tuning.workers)
-                .map(|_| Thread { worker: worker(), jobs: VecDeque::new(), busy_until_us: 0 })
+                .map(|_| Thread {
+                    worker: worker(),
+                    jobs: VecDeque::new(),
+                    busy_until_us: 0,
+                    ends: WorkersEnds::default(),
+                })
                 .collect(),
             state_version: cluster.version,
             node: Node::new(

@@ -14,6 +14,7 @@ mod copies;
 mod deadlines;
 mod disk;
 mod early;
+mod ends;
 mod faults;
 mod gaps;
 #[cfg(test)]

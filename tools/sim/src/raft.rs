@@ -143,6 +143,7 @@ impl World<'_> {
         self.figures.log_bytes += crosstap_protocol::messages::encode(command).len() as u64;
         let (taps, sequence) = (self.raft.cluster.taps.clone(), self.raft.cluster.admin_log.next_sequence());
         Arc::make_mut(&mut self.raft.cluster).apply(command);
+        self.ends.follow(&self.raft.cluster);
         for file in command.commit().iter().flat_map(|commit| &commit.files) {
             if self.raft.cluster.object(file.object.id).is_some() {
                 self.raft.changes_before.entry(file.path.clone()).or_insert(self.changes.len());

@@ -7,11 +7,13 @@ use crosstap_cluster::state::ClusterState;
 use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
 use crosstap_export::{Exporter, seal};
 use crosstap_packet::{FlowKey, TapId};
+use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Booking, LinkBooking, Record};
 use crosstap_slice::runs;
 use crosstap_verify::Summaries;
 
+use crate::ends::End;
 use crate::workload::HASH_KEY;
 use crate::world::World;
 
@@ -19,12 +21,6 @@ use crate::world::World;
 pub struct Declarations {
     /// By tap, the capture time for which the cluster state has declared it, each with the version that did so.
     spans: Vec<Vec<(u64, Range<u64>)>>,
-    /// Where the input ends, while all taps have ended.
-    end_us: Option<u64>,
-    /// The latest that this has been. Retiring a tap that has finished can move it back.
-    latest_end_us: Option<u64>,
-    /// From each such end until the tap that was declared after it begins.
-    breaks_us: Vec<Range<u64>>,
 }
 
 impl Declarations {
@@ -37,14 +33,6 @@ impl Declarations {
             let until_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX);
             spans.push((tap.declared_version, tap.from_us..until_us));
         }
-        let running = cluster.taps.iter().filter(|tap| tap.until_us.is_none());
-        match running.map(|tap| tap.from_us).min() {
-            Some(from_us) => {
-                self.breaks_us.extend(self.end_us.take().map(|end_us| end_us..from_us.max(end_us)))
-            }
-            None => self.end_us = cluster.taps.iter().filter_map(|tap| tap.until_us).max(),
-        }
-        self.latest_end_us = self.latest_end_us.max(self.end_us);
     }
 
     fn cover(&self, tap: usize, time_us: u64) -> bool {
@@ -53,10 +41,10 @@ impl Declarations {
 }
 
 pub struct Reference {
+    /// Those of a shard that reached only the last end of all feeds.
     pub records: Vec<Record>,
-    /// A shard that reaches the end of all feeds closes its connections, unless it has heard of a further one by then.
-    /// `records` are those of a shard that always had, and these those of each other history.
-    pub with_earlier_ends: Vec<Vec<Record>>,
+    /// Those of a shard that reached each other series of ends.
+    pub with_other_ends: BTreeMap<BTreeSet<End>, Vec<Record>>,
     pub summaries: Summaries,
     /// Keys with packets that a tap sent after the time of its retirement, and that got no answer.
     pub undecided: BTreeSet<FlowKey>,
@@ -108,43 +96,35 @@ impl Reference {
             world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
         };
         steps.retain(|_, slices| !slices.is_empty());
-        let track = |breaks_us: Vec<Range<u64>>, end_us: Option<u64>| {
+        let track = |ends: &BTreeSet<End>| {
             let (mut tracker, mut scratch) = (Tracker::new(schedule.clone(), HASH_KEY), Scratch::default());
             let mut kept =
                 Kept { records: Vec::new(), exporter: Exporter::new(world.workload.labels().into()) };
-            let mut breaks_us = breaks_us.into_iter().peekable();
+            let mut ends = ends.iter().peekable();
             for (&step_us, slices) in &steps {
-                while let Some(break_us) = breaks_us.next_if(|break_us| break_us.end <= step_us) {
-                    tracker.finish(break_us.start, &mut kept);
+                while let Some(end) = ends.next_if(|end| end.position_us <= step_us) {
+                    tracker.finish(end.at_us, &mut kept);
                 }
                 tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, slices, &mut kept);
             }
-            breaks_us.for_each(|break_us| tracker.finish(break_us.start, &mut kept));
+            ends.for_each(|end| tracker.finish(end.at_us, &mut kept));
             tracker.finish(end_us.unwrap_or(0), &mut kept);
             kept
         };
-        let breaks_us = &world.declarations.breaks_us;
-        let with_earlier_ends = (1..1_u32 << breaks_us.len()).map(|reached| {
-            let is_reached = |index: &usize| reached >> index & 1 == 1;
-            track(
-                (0..breaks_us.len()).filter(is_reached).map(|index| breaks_us[index].clone()).collect(),
-                end_us,
-            )
-            .records
-        });
-        let withdrawn_us = world.declarations.latest_end_us.filter(|&us| !taps_stay && Some(us) > end_us);
-        let with_withdrawn_end = withdrawn_us.map(|us| track(Vec::new(), Some(us)).records);
-        let with_earlier_ends = with_earlier_ends.chain(with_withdrawn_end).collect();
+        let mut histories =
+            BTreeSet::from_iter((0..layout.shards).map(|shard| world.ends.of(ShardId(shard))));
+        histories.retain(|ends| ends.iter().any(|end| Some(end.at_us) != end_us));
+        let with_other_ends = histories.iter().map(|ends| (ends.clone(), track(ends).records)).collect();
         let ends_in_the_past =
             world.raft.cluster.taps.iter().any(|tap| {
                 !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
             });
-        let Kept { records, mut exporter } = track(Vec::new(), end_us);
+        let Kept { records, mut exporter } = track(&BTreeSet::new());
         let files = seal("reference", vec![exporter.cut()]);
         let summaries = Summaries::of(files.iter().map(|file| (file.path.as_str(), &file.bytes[..], 0)));
         Reference {
             records,
-            with_earlier_ends,
+            with_other_ends,
             summaries: summaries.expect("they were just written"),
             undecided,
             left_out,

@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng};
 use crate::Violation;
 use crate::agent::Agent;
 use crate::disk::Call;
+use crate::ends::Ends;
 use crate::gaps::GiveUp;
 use crate::host::{Bug, Host, ProcessId};
 use crate::marks::{FIRST_SINK, Places};
@@ -66,6 +67,7 @@ pub struct World<'a> {
     /// By tap, the id of the file that its next agent would read.
     pub feeds: Vec<u64>,
     pub declarations: Declarations,
+    pub ends: Ends,
     /// The operator has given up state or files with packets from before this capture time.
     pub abandoned_before_us: u64,
     /// The agent and the line of each open link.
@@ -156,6 +158,7 @@ impl<'a> World<'a> {
             tap_lag_us: vec![0; scenario.taps],
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),
+            ends: Ends::default(),
             abandoned_before_us: 0,
             links: BTreeMap::new(),
             last_link: 0,

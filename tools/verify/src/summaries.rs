@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_export::Labels;
 use crosstap_export::layout::{self, MINUTE_US};
 use crosstap_export::summary::{Aggregate, Count, LinkStats, Merge, NO_NAME, Scope, Summary, Table, Wanted};
-use crosstap_record::{Record, Traffic};
+use crosstap_record::{Path, Record, Traffic};
 
 use crate::early::split;
 use crate::{Closings, DEADLINE_US, Deadline, PacketTimes, Wait};
@@ -112,8 +112,9 @@ impl Summaries {
     /// Where any row of a minute differs. The table of servers is left out, since it is approximate.
     ///
     /// During one of the `waits`, connections are booked as they stand. That can change their rows, paths and
-    /// times, so in those minutes only the totals must be the same, and over all of them the links' loss. The total of
-    /// each handshake and path may be off by two connections and one in 5,000.
+    /// times, so in those minutes only the totals must be the same, and over all of them the links' loss. That
+    /// includes each handshake and path, but for one thing: a two-way connection may be counted before all its taps have
+    /// seen it. So two connections, and one in 5,000, may change places between `symmetric` and `asymmetric`.
     pub fn differences(&self, reference: &Summaries, waits: &[Wait]) -> Vec<String> {
         let [own, wanted] = [self, reference].map(|one| one.rows(waits));
         let keys: BTreeSet<_> = own.keys().chain(wanted.keys()).collect();
@@ -121,11 +122,18 @@ impl Summaries {
         let rows = differ.map(|key| format!("{key} is {:?}, not {:?}", own.get(key), wanted.get(key)));
         let counts = self.minutes.iter().filter_map(|(&minute, own)| {
             let [own, wanted] = [own, reference.minutes.get(&minute)?].map(|one| total(&one.summary));
-            let allowed = 2 + sum_of(&wanted, "connections") / 5000;
-            let [own, wanted] = [own, wanted].map(|all| [&all.handshakes[..], &all.paths].concat());
+            let most_swapped = 2 + sum_of(&wanted, "connections") / 5000;
+            let [symmetric, asymmetric] = [Path::Symmetric, Path::Asymmetric].map(|path| path as usize);
+            let swapped =
+                (own.paths[symmetric].0 - wanted.paths[symmetric].0).clamp(-most_swapped, most_swapped);
+            let mut paths = wanted.paths;
+            paths[symmetric].0 += swapped;
+            paths[asymmetric].0 -= swapped;
             let time = layout::minutes_text(minute..minute + 1);
-            (own.iter().zip(&wanted).any(|(own, wanted)| (own.0 - wanted.0).abs() > allowed))
-                .then(|| format!("the handshakes and paths of {time} are {own:?}, not {wanted:?}"))
+            ((own.handshakes, own.paths) != (wanted.handshakes, paths)).then(|| {
+                let [own, wanted] = [own, wanted].map(|all| (all.handshakes, all.paths));
+                format!("the handshakes and paths of {time} are {own:?}, not {wanted:?}")
+            })
         });
         rows.chain(counts).collect()
     }

@@ -1,13 +1,13 @@
 //! What the taps sent and were told, and whether their counters say the same.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use crosstap_agent::history::Event;
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::tap_buffer::AckStatus;
 
-use super::excuses::{Excuses, UNCOMMITTED_US};
+use super::excuses::Excuses;
 use super::{Check, Verdict, into_run};
 use crate::evidence::{Agent, Evidence, Note, Spooled};
 
@@ -61,17 +61,29 @@ pub fn check_counters(
 }
 
 /// A shard's answers are lost with its state. If its owner died between a commit and the acks, the abandoned shard
-/// refuses that commit's slices. They were counted, and are held to all that counted ones are.
+/// refuses that commit's slices, though they were counted. Such a slice was complete before the loss, had no answer
+/// by then, and must be in a spool that warns of this.
 fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut HashMap<SliceId, Sent>) {
-    for note in &evidence.notes {
-        let Note::StateLost { from_us, .. } = *note else { continue };
-        let last_commit_us = from_us - UNCOMMITTED_US..from_us - evidence.step_us();
-        let forgotten = slices.iter_mut().filter(|(id, sent)| {
-            excuses.unreadable_shards.contains(&id.shard)
-                && last_commit_us.contains(&id.step_us)
-                && sent.ack == Some(AckStatus::Refused)
-        });
-        forgotten.for_each(|(_, sent)| sent.ack = Some(AckStatus::Counted));
+    let doubtful: HashSet<_> =
+        evidence.spooled.iter().filter(|one| one.is_doubtful).map(SliceId::of).collect();
+    let spans_a_loss = |step_us: u64, answered_us| {
+        let unanswered_us = step_us + evidence.step_us()..answered_us;
+        evidence
+            .notes
+            .iter()
+            .any(|note| matches!(note, Note::StateLost { from_us, .. } if unanswered_us.contains(from_us)))
+    };
+    for agent in &evidence.agents {
+        for event in &agent.events {
+            if let Event::Ack { shard, step_us, status: AckStatus::Refused, wall_us, .. } = *event
+                && excuses.unreadable_shards.contains(&shard)
+                && spans_a_loss(step_us, wall_us)
+                && let id = (SliceId { tap: agent.tap, shard, step_us })
+                && doubtful.contains(&id)
+            {
+                slices.entry(id).and_modify(|sent| sent.ack = Some(AckStatus::Counted));
+            }
+        }
     }
 }
 

@@ -17,7 +17,7 @@ pub fn check(evidence: &Evidence, slices: &HashMap<SliceId, Sent>, excuses: &Exc
             slices.iter().filter(move |(id, sent)| id.tap == tap && sent.ack == Some(AckStatus::Counted));
         counted.map(|(id, _)| id.step_us)
     };
-    let added = excuses.added.iter().filter_map(|&tap| Some((tap, counted_us(tap).min()?)));
+    let added = excuses.added.keys().filter_map(|&tap| Some((tap, counted_us(tap).min()?)));
     let retired = excuses.retired.iter().filter_map(|&tap| Some((tap, counted_us(tap).max()?)));
     let schedule = evidence.schedule();
     for (tap, edge_us) in added.chain(retired) {

@@ -1,10 +1,12 @@
 //! The losses and delays that the injected faults allow, worked out from the run's notes. The limits here are the test's own, and do not follow the system's.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
+use crosstap_agent::history::Event;
 use crosstap_packet::TapId;
+use crosstap_slice::Grid;
 use crosstap_timing::SECOND;
 use crosstap_verify::Wait;
 
@@ -15,6 +17,8 @@ use crate::evidence::{Evidence, Note};
 pub const UNCOMMITTED_US: u64 = 5 * SECOND;
 /// How long a tap or shard may take to get back in.
 const RETURN_US: u64 = 3 * SECOND;
+/// An added tap is refused for "about 3 s": 2 to 4 s, by where in a batch the order comes.
+const ADDED_US: u64 = 4 * SECOND;
 /// How far from `max-lag` the cluster may give up: a watermark moves by batches, and the news takes time.
 pub const GIVE_UP_SLACK_US: u64 = SECOND;
 /// The traffic must go on for this long after a fault.
@@ -25,7 +29,8 @@ pub struct Excuses {
     /// The capture time that a tap may have lost by being down.
     gaps: Vec<(TapId, Range<u64>)>,
     pub silences: Vec<Silence>,
-    pub added: Vec<TapId>,
+    /// Each with the time from which its packets must be counted.
+    pub added: BTreeMap<TapId, u64>,
     pub retired: Vec<TapId>,
     pub outages: Vec<Range<u64>>,
     pub lost_state: Vec<Range<u64>>,
@@ -81,7 +86,12 @@ impl Excuses {
                 Note::TapTooLate { tap } => {
                     excuses.silences.push(silence(id(tap)?, evidence.profile.start_us(), u64::MAX / 2));
                 }
-                Note::TapAdded { tap } => excuses.added.push(id(tap)?),
+                Note::TapAdded { tap, from_us, until_us } => {
+                    let tap = id(tap)?;
+                    let counted_us = counted_from_us(evidence, tap, *until_us);
+                    excuses.added.insert(tap, counted_us);
+                    excuses.gaps.push((tap, from_us - UNCOMMITTED_US..counted_us));
+                }
                 Note::TapRetired { tap } => excuses.retired.push(id(tap)?),
                 Note::Outage { from_us, until_us } => excuses.outages.push(*from_us..*until_us),
                 Note::StateLost { from_us, until_us } => excuses.lost_state.push(widen(*from_us, *until_us)),
@@ -122,6 +132,17 @@ impl Excuses {
     pub fn allows_lost_state(&self, shard: u16, window: &Range<u64>) -> bool {
         self.unreadable_shards.contains(&shard) && self.lost_state.iter().any(|lost| overlap(lost, window))
     }
+}
+
+/// From when all packets of a tap must be counted that was added by `added_us`. Its agent may start later than that.
+fn counted_from_us(evidence: &Evidence, tap: TapId, added_us: u64) -> u64 {
+    let events = evidence.agents.iter().filter(|agent| agent.tap == tap).flat_map(|agent| &agent.events);
+    let whole_batches_us = events.filter_map(|event| match *event {
+        Event::Pushed { from_us, lossy: false, .. } => Some(from_us),
+        _ => None,
+    });
+    let promised_us = Grid::new(evidence.step_us()).floor(added_us + ADDED_US);
+    whole_batches_us.min().unwrap_or(0).max(promised_us)
 }
 
 fn widen(from_us: u64, until_us: u64) -> Range<u64> {

@@ -186,7 +186,7 @@ fn declared_us(
 ) -> Range<u64> {
     let counted = slices.iter().filter(|(id, sent)| id.tap == tap && sent.ack == Some(AckStatus::Counted));
     let steps_us = counted.map(|(id, _)| id.step_us);
-    let first_us = steps_us.clone().min().filter(|_| excuses.added.contains(&tap));
+    let first_us = excuses.added.get(&tap).map(|&latest_us| steps_us.clone().fold(latest_us, u64::min));
     let last_us = steps_us.max().filter(|_| excuses.retired.contains(&tap));
     first_us.unwrap_or(0)..last_us.map_or(u64::MAX, |last_us| last_us + evidence.step_us())
 }

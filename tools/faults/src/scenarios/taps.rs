@@ -5,16 +5,12 @@ use std::time::Duration;
 use anyhow::ensure;
 use crosstap_agent::wall_us;
 use crosstap_protocol::status::Status;
-use crosstap_timing::SECOND;
 use crosstap_traffic::Traffic;
 
 use super::{FAULT_AT, Role, pick};
 use crate::evidence::Note;
 use crate::rig::network::TAPS;
 use crate::rig::{ON_TIME, Rig, TAP};
-
-/// An added tap counts from up to this long after the order.
-const DECLARED_AHEAD_US: u64 = 5 * SECOND;
 
 pub fn late_and_leader_dies(rig: &mut Rig) -> anyhow::Result<()> {
     super::nodes::kill(rig, Role::Leader).map(drop)
@@ -141,12 +137,13 @@ pub fn die_with(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
 
 pub fn add(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
-    let (tap, from_us) = (rig.last_tap(), rig.fault("add a tap")?);
+    let tap = rig.last_tap();
     rig.operate(&["init", &rig.config.dir.to_string_lossy(), "--issue-tap", &tap])?;
+    let from_us = rig.fault("add a tap")?;
     rig.operate(&["admin", "add-tap", &tap, "--site", "new"])?;
+    let until_us = wall_us();
     rig.launch_taps(TAP, &tap, ON_TIME)?;
-    rig.note(Note::TapAdded { tap: tap.clone() })?;
-    rig.note(Note::TapDown { tap, from_us, until_us: wall_us() + DECLARED_AHEAD_US })
+    rig.note(Note::TapAdded { tap, from_us, until_us })
 }
 
 pub fn retire(rig: &mut Rig) -> anyhow::Result<()> {

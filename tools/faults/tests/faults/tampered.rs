@@ -5,10 +5,13 @@ use std::collections::HashMap;
 use crosstap_agent::history::Event;
 use crosstap_export::layout::minute_of;
 use crosstap_export::summary::commit_file;
+use crosstap_export::{Exporter, seal};
 use crosstap_faults::check::{Check, check};
-use crosstap_faults::evidence::{Evidence, Note};
+use crosstap_faults::evidence::{Evidence, Note, Spooled};
+use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_record::{Booking, Ending, Handshake, Opening, PartialReason, Path, Record};
+use crosstap_slice::{Grid, Slice};
 use crosstap_timing::SECOND;
 use crosstap_verify::is_behind;
 
@@ -138,6 +141,17 @@ pub const OF_EARLY_EXPORTS: &[Tampering] = &[
         let is_lone_syn = |record: &&mut Record| record.handshake == Handshake::Unanswered;
         records(evidence, true).filter(is_lone_syn).for_each(|record| record.rtt_samples += 1);
     }),
+    ("one connection is counted with another path near a wait", Check::Summaries, |evidence| {
+        let record = records(evidence, true).next().unwrap().clone();
+        let [counted, replaced] =
+            [Path::OneWay, Path::Symmetric].map(|path| Some(Opening::untimed(record.handshake, path)));
+        let mut exporter = Exporter::new(crosstap_verify::labels(&evidence.traffic).into());
+        exporter.book(&Booking { counted, replaced, ..Booking::blank(&record) });
+        let files = seal("moved", vec![exporter.cut()]);
+        evidence
+            .summaries
+            .extend(files.into_iter().map(|file| (file.path, file.bytes.into(), record.last_seen_us)));
+    }),
     ("a later piece is not linked", Check::WholeIsRight, |evidence| {
         let two_way = |record: &&mut Record| record.c2s.sightings > 0 && record.s2c.sightings > 0;
         records(evidence, true).filter(two_way).find_map(|record| record.resumed_from_us.take()).unwrap();
@@ -212,6 +226,30 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
         evidence.notes.push(Note::StateLost { from_us, until_us });
         evidence.records.remove(0);
     }),
+    ("a shard refuses a slice before it loses its state", Check::PartialHasCause, |evidence| {
+        let (spooled, answered_us) = refuse_a_slice(evidence, 0);
+        lose_state(evidence, spooled, answered_us);
+    }),
+    ("an abandoned shard has counted a slice that is spooled as lost", Check::PartialHasCause, |evidence| {
+        let (spooled, _) = refuse_a_slice(evidence, 20 * SECOND);
+        let from_us = spooled.step_us + 4 * SECOND;
+        lose_state(evidence, Spooled { is_doubtful: false, ..spooled }, from_us);
+    }),
+    ("an added tap is refused for 6 s", Check::PartialHasCause, |evidence| {
+        let (tap, added_us) =
+            (evidence.config.taps[0].name.clone(), evidence.profile.start_us() + 20 * SECOND);
+        evidence.notes.push(Note::TapAdded { tap, from_us: added_us, until_us: added_us });
+        let counted_us = Grid::new(evidence.step_us()).floor(added_us + 6 * SECOND);
+        for event in
+            evidence.agents.iter_mut().filter(|agent| agent.tap == 0).flat_map(|agent| &mut agent.events)
+        {
+            if let Event::Ack { step_us, status, .. } = event
+                && *step_us < counted_us
+            {
+                *status = AckStatus::Refused;
+            }
+        }
+    }),
     ("a summary is lost", Check::Summaries, |evidence| {
         _ = evidence.summaries.remove(largest_summary(evidence))
     }),
@@ -228,6 +266,29 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
         evidence.summaries[at].2 += 30 * SECOND;
     }),
 ];
+
+/// Turns an answer into a refusal that comes `delay_us` later. Returns the slice as a doubtful one, and the time of the refusal.
+fn refuse_a_slice(evidence: &mut Evidence, delay_us: u64) -> (Spooled, u64) {
+    let (after_us, agent) = (evidence.profile.start_us() + 10 * SECOND, &mut evidence.agents[0]);
+    let refuse = |event: &mut Event| match event {
+        &mut Event::Ack { shard, step_us, packets, ref mut status, ref mut wall_us }
+            if step_us > after_us =>
+        {
+            (*status, *wall_us) = (AckStatus::Refused, *wall_us + delay_us);
+            let slice = Slice { shard, packets, bytes: Default::default() };
+            Some((Spooled { tap: agent.tap, step_us, slice, is_doubtful: true }, *wall_us))
+        }
+        _ => None,
+    };
+    agent.events.iter_mut().find_map(refuse).unwrap()
+}
+
+/// The shard of a spooled slice loses its state at `from_us`.
+fn lose_state(evidence: &mut Evidence, spooled: Spooled, from_us: u64) {
+    evidence.samples[0].status.unreadable_shards.push((ShardId(spooled.slice.shard), 0));
+    evidence.notes.push(Note::StateLost { from_us, until_us: from_us + 10 * SECOND });
+    evidence.spooled.push(spooled);
+}
 
 fn largest_summary(evidence: &Evidence) -> usize {
     (0..evidence.summaries.len()).max_by_key(|&at| evidence.summaries[at].1.len()).unwrap()

@@ -1,0 +1,49 @@
+# Four checks that had become looser, and 40,230 records that `status` did not count
+
+An independent reviewer, a model, held each check against its promise. The scenarios ran on debug builds at the default load, several at a time on three cores of a busy machine.
+
+## The checks
+
+| Check | What it let through | Verdict | Now |
+|---|---|---|---|
+| Forgotten answers after `abandon` | Any refusal by an abandoned shard of a slice from 2 to 5 s before the loss: also one that came before the loss, or that the tap spooled as `lost` | Too wide, and too narrow as well: it failed a run in which the last commit was 5.006 s old | The slice was complete and unanswered at the loss, and is in a `doubtful` spool |
+| Handshakes and paths near a wait | Each of ten totals could be off by 2 and one in 5,000 | Too wide. In minutes without a wait it was exact all along, since their rows are compared too | Only `symmetric` and `asymmetric` may change places, by that many |
+| The simulator's references | A shard's records could fit any history of the ends of all feeds | Too wide | They must fit the ends that this shard reached and committed |
+| An added tap | Refusals and marks for 8 s after its agent's start, where the manual says about 3 s | Too wide, and it hid a fault | Each batch is counted that ends over 4 s after the order |
+
+**Forgotten answers.** With the `doubtful` spools of a run of `both-copies-lost-unanswered` renamed to `lost`, the old check passed, and the new one names all 182 slices.
+`status` gives only the lowest committed time of all shards. So a shard that refused one batch more than it had committed would still pass, if the tap had sent that batch.
+
+**Handshakes and paths.** With no allowance at all, 650 seeds passed, and three of three long waits with real processes failed: `tap-stalled-22s`, `site-20s-follower` and `tap-stalled-28s-waited-for`.
+They had 2, 1 and 2 connections of 50,695, 81,862 and 84,890 as `symmetric` for `asymmetric`, and the other eight totals were exact. The promise allows that, since a wait has
+connections [booked as they stand](early-exports.md), perhaps before all their taps have seen them. The size of that allowance is still a choice, and no record shows which connections used it.
+
+**The references.** The simulator now notes each shard that ends while its worker knows of no running tap, and keeps that once a commit has it.
+This also cured a false alarm in seed 1,000,996, where one shard had counted a retired tap's slices up to 1.3 s past the last end.
+
+**An added tap** started 5 s past the commits. With batches of 2 s that is rounded up to 6. In a run of `tap-added`, packets were
+refused for 4.2 s after the order, which the new check fails. The margin is now 4 s, or two batches, and the same scenario had 2.8 s. Old Raft logs replay with the old margin.
+
+The fault test has four more doctored histories for these, and the simulator one.
+
+## The late count
+
+The history of [chaos-tight](promise-check-of-0.6.0.md) was not kept, so its records cannot be judged one by one. The simulator was given its ingredients: 600 packets a second, and an `idle-timeout` that is 45 s for 18 s.
+A record is late once it has taken 12 s more than the silence that the timeouts of its time allow.
+
+| Run | Records | Over 30 s | Late | `status` |
+|---|--:|--:|--:|--:|
+| Memory is short, and two thirds are evicted | 2,024 | 62 | 0 | 0 |
+| The same, and the sink is down for 20 s | 2,026 | 175 | 93 | 93 |
+| Enough memory, that outage, and a usual timeout of 18.1 s | 1,844 | 415 | 177 | 173 before the fix |
+| Memory is short, and the sink is down for 50 s, through both changes | 2,026 | 1,193 | 1,193 | 784 |
+
+**The first row looks like chaos-tight.** Records take over 30 s, none is late, and `status` is right. So its 40,230 were most likely not late, though the last row cannot be ruled out.
+An evicted record rightly has the deadline of the timeout that would have closed it, or one that is evicted after 40 s of silence would be late from the start.
+
+**The third row was a fault.** Records are counted in buckets of 250 ms, and the bucket in which the deadline jumps took the longer timeout. With whole seconds the jump is at a bucket's edge.
+A bucket now ends at the jump. Taking the shorter timeout would have counted punctual records as late. Records that were evicted before the order can still share such a bucket, and then get the shorter one.
+
+**The last row is an open bug.** A commit fixes its records' deadlines. An evicted record is committed before its timeout has run out, so a later order should still move its deadline, and does not.
+It shows only if the record then waits for the sink for over 12 s. The cure is to store each bucket's capture time with the outbox, which changes the stored commits. That was not built.
+The test is `a_shorter_timeout_moves_the_deadline_of_evicted_records`.

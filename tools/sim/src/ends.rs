@@ -1,0 +1,101 @@
+//! Which shards reached the end of all feeds, and committed that.
+//!
+//! A shard that reaches it closes its connections, unless it has heard of a further feed by then. That is a race, so the
+//! reference has to be told how it went.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crosstap_cluster::state::ClusterState;
+use crosstap_cluster::worker::{Job, Worker};
+use crosstap_protocol::ids::{Content, ObjectId, ShardId};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct End {
+    /// The shard had analysed all steps before this.
+    pub position_us: u64,
+    pub at_us: u64,
+}
+
+#[derive(Default)]
+pub struct Ends {
+    committed: BTreeMap<ShardId, BTreeSet<End>>,
+    /// Those that each delta would commit.
+    cut: Vec<(ObjectId, ShardId, BTreeSet<End>)>,
+}
+
+/// The same for one worker, since it loaded each shard.
+#[derive(Default)]
+pub struct WorkersEnds {
+    /// Where the input ends, while all taps that the worker knows have ended.
+    known_us: Option<u64>,
+    /// A shard may have gone past that with the slices of a tap that has been retired since, and then ends where it stands.
+    has_retired_tap: bool,
+    reached: BTreeMap<ShardId, BTreeSet<End>>,
+}
+
+impl Ends {
+    pub fn of(&self, shard: ShardId) -> BTreeSet<End> {
+        self.committed.get(&shard).cloned().unwrap_or_default()
+    }
+
+    /// Call it after each entry of the log.
+    pub fn follow(&mut self, cluster: &ClusterState) {
+        for (_, shard, ends) in self.cut.extract_if(.., |(delta, ..)| cluster.object(*delta).is_some()) {
+            self.committed.entry(shard).or_default().extend(ends);
+        }
+    }
+}
+
+impl WorkersEnds {
+    pub fn note_job(&mut self, job: &Job, ends: &mut Ends) {
+        match job {
+            Job::Taps { taps, .. } => {
+                self.known_us = taps.iter().try_fold(0, |end_us, tap| Some(tap.until_us?.max(end_us)));
+                self.has_retired_tap = taps.iter().any(|tap| tap.retired);
+            }
+            Job::Reset { .. } => self.reached.clear(),
+            Job::LoadShard(state) => drop(self.reached.remove(&state.shard)),
+            &Job::Cut { commit, .. } => ends.cut.extend(self.reached.iter().map(|(&shard, reached)| {
+                (ObjectId { commit, content: Content::Delta(shard) }, shard, reached.clone())
+            })),
+            _ => {}
+        }
+    }
+
+    /// Runs `work`. A shard that ends while its worker knows of a running tap is not noted, and so differs from the reference.
+    pub fn watch(
+        &mut self,
+        worker: &mut Worker,
+        step_us: u64,
+        work: impl FnOnce(&mut Worker) -> bool,
+    ) -> bool {
+        let Some(known_us) = self.known_us else { return work(worker) };
+        let before: BTreeMap<_, _> = worker.ended_shards().collect();
+        let has_worked = work(worker);
+        for (shard, position_us) in worker.ended_shards().filter(|(shard, _)| !before.contains_key(shard)) {
+            let is_past = self.has_retired_tap && position_us >= known_us + step_us;
+            let at_us = if is_past { position_us } else { known_us };
+            self.reached.entry(shard).or_default().insert(End { position_us: position_us.max(at_us), at_us });
+        }
+        has_worked
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Workload;
+    use crate::world::World;
+    use crate::{Scenario, Violation, check};
+
+    #[test]
+    fn records_that_were_closed_at_an_end_which_their_shard_never_reached_are_wrong() {
+        let scenario = Scenario::from_seed(1_860_614);
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run().unwrap();
+        check::promises(&mut world).unwrap();
+        world.ends = Ends::default();
+        assert!(matches!(check::promises(&mut world), Err(Violation::SilentlyWrong(_))));
+    }
+}
