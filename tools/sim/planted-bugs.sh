@@ -44,7 +44,7 @@ plant "waiting: 12 s too long" $lag 's/> self.max_lag_us;/> self.max_lag_us + 12
 plant "waiting: giving up trails by max-lag" $lag 's/give_up_us = present_us;/give_up_us = present_us - self.max_lag_us;/' $silent
 plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_up &= /'
 plant "waiting: any closed link means a dead agent" $lag 's/now - lag.heard_at < PROMPT_CLOSE_US/true/' $silent
-plant "waiting: one node may give up a tap" $monitor 's/is_most\(votes.clone\(\).count\(\)\)/true/' $silent
+plant "waiting: one node may give up a tap" $monitor 's/is_most\(backers.count\(\)\)/true/' $silent
 plant "evictions go uncounted" cluster/src/worker/counters.rs 's/self.totals.evicted_records \+= [^;]*;//'
 plant "waiting: a give-up goes on after the tap is back" $lag 's/if is_overdue \|\| report.hung_up/if tap.given_up_us > 0 || is_overdue || report.hung_up/' $silent
 plant "a record is called ambiguous" cluster/src/worker/shard.rs \
@@ -59,7 +59,7 @@ plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
     's/self.settings.schedule.silent_before_us\(delta.position_us\)/(delta.position_us + 1).saturating_sub(self.settings.schedule.latest().idle_timeout_us)/' $resuming
 plant "settings: nodes keep the file's max-lag" cluster/src/state/settings.rs 's/=> max_lag_us,/=> configured_us,/' $resuming
 plant "resuming: dormant connections go with their delta" $dormant 's/store_due\(needed_from_us,/store_due(0,/' $resuming
-plant "resuming: a gap in the silence is forgotten" conntrack/src/dormant/mod.rs 's/Full \{ exposed_since_us, /Full { /' $resuming
+plant "resuming: a gap in the silence is forgotten" conntrack/src/dormant/mod.rs 's/Full \{ exposed_since_us: entry.exposed_since_us\(\), /Full { /' $resuming
 plant "resuming: an eviction marks no later piece" conntrack/src/dormant/eviction.rs 's/seen_us.end > 0 &&/false &&/' $resuming
 plant "booking: a failover loses what was booked" conntrack/src/delta/coding.rs 's/out.extend_from_slice\(baseline\);//'
 plant "booking: no sweep" conntrack/src/expiry.rs 's/if next_line_us\(state.horizon_us\) <= horizon_us/if false/' $resuming
