@@ -134,7 +134,9 @@ fn check_history<'a, M: Machine>(
     let Some(committed) = local.store.image().last_committed() else { return Ok(()) };
     if leaders.any(|log_id| log_id.index <= committed.index && *log_id > committed) {
         local.fail(Error::failed(
-            "this node holds commands that the cluster has since lost; move its Raft directory away and start it again",
+            "this node holds commands that the cluster has since lost; if it is one of two nodes, stop the other and \
+             copy this node's raft/raft.log to it, which keeps them; otherwise move this node's Raft directory away; then \
+             start it again",
         ));
         return Err("has another history".into());
     }
