@@ -1,4 +1,4 @@
-// Searches the records, and shows any one of them in full.
+// Searches the open connections and the records, and shows any one of them in full.
 
 import { bytes, card, errorCard, exact, html, millis, table } from "./dom.js";
 import { ask, go, linkTo, objects, problems, state } from "./query.js";
@@ -32,21 +32,56 @@ function chosenFilters() {
   return Object.fromEntries(chosen.filter(([, value, isFlag]) => (isFlag ? isOn(value) : value)).map(([name, value, isFlag]) => [name, isFlag ? "" : value]));
 }
 
-export async function connections(sink) {
+export async function connections(sink, draw) {
   const time = (await sink).period;
   const form = html("section", {}, searchForm());
+  let wanted;
   try {
     const { address, peer, ...filters } = chosenFilters();
     // Reports count what happened in a range, so their links must find all that was open in it.
-    const wanted = { from: time?.from, to: state().to ? time.to : null, active: "", ...filters, address: [address, peer].filter(Boolean) };
+    wanted = { from: time?.from, to: state().to ? time.to : null, active: "", ...filters, address: [address, peer].filter(Boolean) };
+  } catch (error) {
+    return [form, errorCard("The search failed", error)];
+  }
+  // Either search may take seconds, so the first to answer is shown at once.
+  const cards = [[card("Open connections", "Asking the nodes…")], [card("Exported connections", "Searching the sink…")]];
+  await Promise.all([openCards, exportedCards].map(async (search, place) => {
+    cards[place] = await search(wanted);
+    draw([form, ...cards.flat()]);
+  }));
+  return [form, ...cards.flat()];
+}
+
+async function openCards(wanted) {
+  try {
+    const answer = await ask("connections", wanted);
+    if (!answer) return [];
+    const records = objects(answer);
+    const note = [
+      "Those that the nodes hold now and that overlap the range, each with all its pieces.",
+      answer.as_of ? `Packets up to ${answer.as_of.slice(0, 19).replace("T", " ")} UTC are counted.` : "",
+      "One that has ended stays here until its record is exported.",
+      answer.stopped_by ? "More match than are shown. Narrow the search, or use crosstap connections." : "",
+    ].join(" ");
+    const isWhole = !answer.doubts.length && !answer.stopped_by;
+    const title = `${isWhole ? "" : "At least "}${records.length} open connection${records.length === 1 ? "" : "s"}`;
+    const doubts = answer.doubts.map((doubt) => html("p", { class: "bad" }, doubt));
+    return [card(title, note, doubts, recordTable(records, isWhole ? "No open connection matches." : "Unknown: not everything was searched."))];
+  } catch (error) {
+    return [errorCard("The open connections are unknown", error)];
+  }
+}
+
+async function exportedCards(wanted) {
+  try {
     const joined = await ask("records", { ...wanted, joined: "" });
     const answer = joined.stopped_by === "time" ? await ask("records", wanted) : joined;
     const note = [
       answer === joined ? "Those that were open in the range, each with the totals of all its pieces that have been exported."
         : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts. They need not be the latest.",
-      "retransmitted" in filters ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
-      "path" in filters ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
-      "link" in filters ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",
+      "retransmitted" in wanted ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
+      "path" in wanted ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
+      "link" in wanted ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",
       "A piece is exported only once its connection has ended or fallen silent. One that was not seen to end may have gone on, so its figures are the least that they can be.",
       {
         count: "More match than are shown. Narrow the search, or use crosstap records --joined --active.",
@@ -57,9 +92,9 @@ export async function connections(sink) {
     const title = `${records.length} ${answer === joined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
     const isWhole = answer.stopped_by !== "time" && !problems.size;
     const empty = isWhole ? "None matches." : "Unknown: not everything was searched.";
-    return [form, card(isWhole && !answer.stopped_by ? title : `At least ${title}`, note, recordTable(records, empty))];
+    return [card(isWhole && !answer.stopped_by ? title : `At least ${title}`, note, recordTable(records, empty))];
   } catch (error) {
-    return [form, errorCard("The search failed", error)];
+    return [errorCard("The search failed", error)];
   }
 }
 
@@ -87,15 +122,15 @@ const concluded = (record, column) =>
   record.partial_reasons.some((reason) => reason !== "after_gap") && ["unanswered", "half_open", "one_way", "no_reply"].includes(record[column]) ? `maybe ${record[column]}` : record[column];
 
 // The sink has nothing of a piece that is still open.
-const hasEnded = (record) => ["fin", "reset"].includes(record.ending);
+const isUpToDate = (record) => ["fin", "reset", "open"].includes(record.ending);
 
 function recordTable(records, empty) {
-  const atLeast = (r, text) => (hasEnded(r) ? text : `≥ ${text}`);
+  const atLeast = (r, text) => (isUpToDate(r) ? text : `≥ ${text}`);
   const resent = (r) => [r.c2s_retransmissions, r.s2c_retransmissions].map((count) => (count == null ? exact(count) : atLeast(r, exact(count)))).join(" / ");
   return table([
     ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
     ["#Lasted", (r) => atLeast(r, `${exact(Math.round((Date.parse(r.last_seen) - Date.parse(r.first_seen)) / 1000))} s`)],
-    ["Ending", (r) => (hasEnded(r) ? r.ending : `${r.ending}, may have gone on`)],
+    ["Ending", (r) => (isUpToDate(r) ? r.ending : `${r.ending}, may have gone on`)],
     ["Client", (r) => endpoint(r.client_ip, r.client_port)],
     ["Server", (r) => endpoint(r.server_ip, r.server_port)],
     ["Handshake", (r) => (r.resumed_from ? `continues from ${r.resumed_from.slice(5, 19).replace("T", " ")}` : concluded(r, "handshake"))],

@@ -1,4 +1,4 @@
-//! The JSON that the page asks for. Parameters are the options of `crosstap report` and `crosstap records`.
+//! The JSON that the page asks for. Parameters are the options of `crosstap report`, `records` and `connections`.
 
 use std::collections::BTreeMap;
 use std::ops::{ControlFlow, Range};
@@ -11,10 +11,11 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use clap::ValueEnum;
+use crosstap_connections::Survey;
 use crosstap_export::layout::MINUTE_US;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
-use crosstap_report::text::{Value, record_columns, record_values};
+use crosstap_report::text::{Value, open_values, record_columns, record_values};
 use crosstap_report::{
     JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, community_id, find_connections, find_records,
     latest_minute_us,
@@ -25,8 +26,8 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::StatusSource;
 use crate::period::{Period, Shown};
+use crate::{OpenSource, StatusSource};
 
 const RECORDS_SHOWN: usize = 200;
 /// A search stops after this long, and says that it has.
@@ -40,18 +41,20 @@ const QUERIES_AT_ONCE: usize = 4;
 struct Api {
     sink: Sink,
     status: Option<StatusSource>,
+    open: Option<OpenSource>,
     turns: Semaphore,
 }
 
 type Parameters = Query<Vec<(String, String)>>;
 
-pub fn routes(sink: Sink, status: Option<StatusSource>) -> Router {
+pub fn routes(sink: Sink, status: Option<StatusSource>, open: Option<OpenSource>) -> Router {
     Router::new()
         .route("/api/sink", get(describe_sink))
         .route("/api/status", get(cluster_status))
         .route("/api/report/{kind}", get(report))
         .route("/api/records", get(records))
-        .with_state(Arc::new(Api { sink, status, turns: Semaphore::new(QUERIES_AT_ONCE) }))
+        .route("/api/connections", get(open_connections))
+        .with_state(Arc::new(Api { sink, status, open, turns: Semaphore::new(QUERIES_AT_ONCE) }))
 }
 
 async fn describe_sink(
@@ -105,7 +108,7 @@ async fn records(
 ) -> Result<Json<serde_json::Value>, Refusal> {
     let Search { filter, joined } = options(parameters)?;
     let _turn = api.turns.acquire().await;
-    let mut found = Latest::default();
+    let mut found = Latest::new(record_values);
     let in_time = match joined {
         true => timeout(JOIN_TIME, found.add_connections(&api.sink, filter.clone())).await,
         false => timeout(SEARCH_TIME, found.add_records(&api.sink, filter.clone())).await,
@@ -117,8 +120,7 @@ async fn records(
     if found.count == 0 && stopped_by.is_none() {
         filter.check_names(&api.sink).await?;
     }
-    let columns: Vec<&str> =
-        record_columns().chain(["community_id"]).chain(joined.then_some("pieces")).collect();
+    let columns = columns(joined);
     let rows: Vec<_> = found.rows.into_values().rev().collect();
     Problem::keep_first_of_each_file(&mut found.problems);
     Ok(Json(
@@ -126,9 +128,37 @@ async fn records(
     ))
 }
 
+/// Null if the console was given no cluster.
+async fn open_connections(
+    State(api): State<Arc<Api>>,
+    parameters: Parameters,
+) -> Result<Json<serde_json::Value>, Refusal> {
+    let filter: RecordFilter = options(parameters)?;
+    let Some(ask) = &api.open else { return Ok(Json(serde_json::Value::Null)) };
+    let _turn = api.turns.acquire().await;
+    let Survey { pieces, position_us, has_more, mut doubts } =
+        ask(filter.clone(), RECORDS_SHOWN).await.map_err(|error| match error.downcast::<ReportError>() {
+            Ok(error) => error.into(),
+            Err(error) => Refusal(StatusCode::BAD_GATEWAY, format!("{error:#}")),
+        })?;
+    let mut found = Latest::new(open_values);
+    doubts.extend(pieces.join(&api.sink, &filter, |joined| found.add_joined(joined)).await);
+    Ok(Json(json!({
+        "columns": columns(true),
+        "stopped_by": (has_more || found.count > RECORDS_SHOWN).then_some("count"),
+        "rows": Vec::from_iter(found.rows.into_values().rev()),
+        "as_of": position_us.map(|time_us| Value::Time(time_us as i64)),
+        "doubts": doubts,
+    })))
+}
+
+fn columns(is_joined: bool) -> Vec<&'static str> {
+    record_columns().chain(["community_id"]).chain(is_joined.then_some("pieces")).collect()
+}
+
 /// The rows that were seen last, of those that a search has found.
-#[derive(Default)]
 struct Latest {
+    values: fn(&Record, &Labels) -> Vec<Value>,
     /// By `last_seen`, and then in the order of finding.
     rows: BTreeMap<(u64, usize), Vec<Value>>,
     count: usize,
@@ -136,13 +166,18 @@ struct Latest {
 }
 
 impl Latest {
+    fn new(values: fn(&Record, &Labels) -> Vec<Value>) -> Latest {
+        Latest { values, rows: BTreeMap::new(), count: 0, problems: Vec::new() }
+    }
+
+    fn add_joined(&mut self, found: Joined) -> ControlFlow<()> {
+        self.add(&found.record, found.labels, Some(found.pieces));
+        ControlFlow::Continue(())
+    }
+
     async fn add_connections(&mut self, sink: &Sink, filter: RecordFilter) -> Result<(), ReportError> {
         let limits = JoinLimits { held_pieces: HELD_PIECES, ..JoinLimits::default() };
-        let add = |found: Joined| {
-            self.add(&found.record, found.labels, Some(found.pieces));
-            ControlFlow::Continue(())
-        };
-        self.problems = find_connections(sink, filter, limits, add).await?;
+        self.problems = find_connections(sink, filter, limits, |found| self.add_joined(found)).await?;
         Ok(())
     }
 
@@ -170,7 +205,7 @@ impl Latest {
         if self.count <= RECORDS_SHOWN
             || self.rows.first_entry().filter(|row| *row.key() < key).map(|row| row.remove()).is_some()
         {
-            let mut row = record_values(record, labels);
+            let mut row = (self.values)(record, labels);
             row.push(Value::Text(community_id(record.client, record.server)));
             row.extend(pieces.map(|pieces| Value::Number(pieces as i64)));
             self.rows.insert(key, row);

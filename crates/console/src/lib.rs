@@ -1,4 +1,4 @@
-//! The web console. It only reads: the sink's summaries and records, and the cluster's status.
+//! The web console. It only reads: the sink's summaries and records, and the cluster's status and open connections.
 
 mod access;
 mod api;
@@ -12,6 +12,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
+use crosstap_connections::Survey;
+use crosstap_report::RecordFilter;
 use crosstap_sink::Sink;
 use futures::future::BoxFuture;
 use tokio::net::TcpListener;
@@ -21,6 +23,10 @@ use crate::access::Secret;
 /// Fetches the cluster's status, as `crosstap status --json` prints it, or says why it cannot.
 pub type StatusSource = Box<dyn Fn() -> BoxFuture<'static, Result<serde_json::Value, String>> + Send + Sync>;
 
+/// Asks the nodes for so many open connections, as [`crosstap_connections::Surveyor::ask`] does.
+pub type OpenSource =
+    Box<dyn Fn(RecordFilter, usize) -> BoxFuture<'static, anyhow::Result<Survey>> + Send + Sync>;
+
 pub struct Options {
     pub sink: Sink,
     /// Must be a loopback address unless there is a password.
@@ -28,6 +34,7 @@ pub struct Options {
     /// Without one, the console's address holds a random token.
     pub password: Option<String>,
     pub status: Option<StatusSource>,
+    pub open: Option<OpenSource>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -51,7 +58,7 @@ pub struct Console {
 
 impl Console {
     pub async fn bind(options: Options) -> Result<Console, ConsoleError> {
-        let Options { sink, listen, password, status } = options;
+        let Options { sink, listen, password, status, open } = options;
         match &password {
             None if !listen.ip().is_loopback() => return Err(ConsoleError::Exposed(listen)),
             Some(password) if password.chars().count() < MIN_PASSWORD_CHARS => {
@@ -65,7 +72,7 @@ impl Console {
         let secret = password.map_or_else(Secret::random_token, Secret::Password);
         let root = secret.root();
         let mut router =
-            metrics::routes(sink.clone()).merge(api::routes(sink, status)).merge(assets::routes());
+            metrics::routes(sink.clone()).merge(api::routes(sink, status, open)).merge(assets::routes());
         if root != "/" {
             router = Router::new().nest(&root, router);
         }

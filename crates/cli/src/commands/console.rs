@@ -7,7 +7,8 @@ use std::sync::Arc;
 use anstream::println;
 use anyhow::Context;
 use crosstap_config::Config;
-use crosstap_console::{Console, Options, StatusSource};
+use crosstap_connections::Surveyor;
+use crosstap_console::{Console, OpenSource, Options, StatusSource};
 use crosstap_net::AdminClient;
 use crosstap_sink::Sink;
 
@@ -16,7 +17,7 @@ pub struct Args {
     /// The directory or s3://bucket/prefix that records are exported to [default: the configuration's]
     #[arg(required_unless_present = "config")]
     sink: Option<String>,
-    /// The cluster's configuration file, with the admin credentials beside it, to show nodes and live taps
+    /// The cluster's configuration file, with the admin credentials beside it, to show nodes, live taps and open connections
     #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG")]
     config: Option<PathBuf>,
     /// Any address but loopback needs a password
@@ -49,6 +50,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         sink,
         listen: args.listen,
         status: config.as_ref().map(status_source).transpose()?,
+        open: config.as_ref().map(open_source).transpose()?,
     })
     .await?;
     let stop = crate::process::stop_signal()?;
@@ -63,8 +65,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen = SocketAddr::from(([127, 0, 0, 1], 0));
-    let status = Some(status_source(config)?);
-    let options = Options { sink: Sink::open_marked(&config.sink, None)?, listen, password: None, status };
+    let (status, open) = (Some(status_source(config)?), Some(open_source(config)?));
+    let options =
+        Options { sink: Sink::open_marked(&config.sink, None)?, listen, password: None, status, open };
     let console = runtime.block_on(Console::bind(options))?;
     let url = console.url().to_owned();
     std::thread::spawn(move || runtime.block_on(console.serve()));
@@ -79,5 +82,13 @@ fn status_source(config: &Config) -> anyhow::Result<StatusSource> {
             let status = client.status_now().await.map_err(|error| format!("{error:#}"))?;
             serde_json::to_value(status.with_warnings()).map_err(|error| error.to_string())
         })
+    }))
+}
+
+fn open_source(config: &Config) -> anyhow::Result<OpenSource> {
+    let surveyor = Arc::new(Surveyor::new(config)?);
+    Ok(Box::new(move |filter, rows| {
+        let surveyor = surveyor.clone();
+        Box::pin(async move { surveyor.ask(&filter, rows).await })
     }))
 }

@@ -56,7 +56,14 @@ async fn it_refuses_to_start_exposed() {
     let dir = tempfile::tempdir().unwrap();
     let bind = async |listen: &str, password: Option<&str>| {
         let (sink, listen) = (Sink::open(dir.path().to_str().unwrap()).unwrap(), listen.parse().unwrap());
-        Console::bind(Options { sink, listen, password: password.map(String::from), status: None }).await
+        Console::bind(Options {
+            sink,
+            listen,
+            password: password.map(String::from),
+            status: None,
+            open: None,
+        })
+        .await
     };
     assert!(matches!(bind("0.0.0.0:0", None).await, Err(ConsoleError::Exposed(_))));
     assert!(matches!(bind("127.0.0.1:0", Some("")).await, Err(ConsoleError::WeakPassword)));

@@ -3,5 +3,6 @@ mod browser;
 mod doubts;
 mod links;
 mod metrics;
+mod open;
 mod pages;
 mod server;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crosstap_console::{Console, Options, StatusSource};
+use crosstap_console::{Console, OpenSource, Options, StatusSource};
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_sink::Sink;
@@ -21,6 +21,14 @@ pub struct Server {
 
 impl Server {
     pub async fn start(password: Option<&str>, status: Option<StatusSource>) -> Server {
+        Server::with_nodes(password, status, None).await
+    }
+
+    pub async fn with_nodes(
+        password: Option<&str>,
+        status: Option<StatusSource>,
+        open: Option<OpenSource>,
+    ) -> Server {
         let mut maker = RecordMaker::new(5, 140);
         (maker.spacing_us, maker.unanswered) = (60_000, 0.3);
         let mut taps = maker.tap_names_and_sites();
@@ -30,9 +38,10 @@ impl Server {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
         let listen = "127.0.0.1:0".parse().unwrap();
-        let console = Console::bind(Options { sink, listen, password: password.map(String::from), status })
-            .await
-            .unwrap();
+        let console =
+            Console::bind(Options { sink, listen, password: password.map(String::from), status, open })
+                .await
+                .unwrap();
         let url = console.url().to_owned();
         tokio::spawn(console.serve());
         let server = Server { url, records, dir };
