@@ -8,13 +8,17 @@
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment};
+use smallvec::SmallVec;
 
+use crate::STATE_VERSION;
 use crate::connection::{PairMut, SeenFlags};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
-use crate::stored::{Reader, Stored, stored_struct};
+use crate::stored::{Reader, Stored};
 
 /// No search covers more runs than this.
 const MAX_RUNS: usize = 256;
+/// Each change unpacks and packs all the runs, so a longer list stays unpacked.
+const MAX_PACKED_RUNS: usize = 32;
 /// A retransmission can wait in a queue for this long after its original was acknowledged.
 const MAX_REPORT_DELAY_US: u32 = 3_000_000;
 /// Stands in for the length of a D-SACK above a hole, which the slices of releases up to 0.6.0 lack.
@@ -27,6 +31,10 @@ pub struct Unmatched {
     /// The end of the last run of repeats that was given up because the list was full.
     forgotten: Option<SeqNumber>,
 }
+
+/// Runs in the bytes that they are stored as, which take a quarter of the room. Each is measured from the one before.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PackedRuns(SmallVec<[u8; 16]>);
 
 /// Adjoining segments of one size that were retransmitted, or bytes that were reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,18 +56,68 @@ enum Kind {
     Fill,
 }
 
-impl Stored for Kind {
-    fn put(&self, out: &mut Vec<u8>) {
-        (*self as u8).put(out);
+impl PackedRuns {
+    fn of(runs: &[Run]) -> PackedRuns {
+        let (mut bytes, mut end, mut time_us) = (Vec::with_capacity(64), SeqNumber(0), ShortTime(0));
+        for run in runs {
+            (u64::from(run.count) << 3 | u64::from(run.acked_us.is_some()) << 2 | run.kind as u64)
+                .put(&mut bytes);
+            (run.start.offset_from(end), run.end - run.start).put(&mut bytes);
+            run.acked_us.iter().for_each(|acked_us| acked_us.offset_from(time_us).put(&mut bytes));
+            (end, time_us) = (run.end, run.acked_us.unwrap_or(time_us));
+        }
+        PackedRuns(SmallVec::from_slice(&bytes))
     }
 
-    fn get(input: &mut Reader) -> Option<Kind> {
-        [Kind::Repeat, Kind::Report, Kind::Fill].get(usize::from(u8::get(input)?)).copied()
+    /// It ends early at bytes that are no run.
+    fn iter(&self) -> impl Iterator<Item = Run> {
+        let mut input = Reader { bytes: &self.0, version: STATE_VERSION };
+        let (mut end, mut time_us) = (SeqNumber(0), ShortTime(0));
+        std::iter::from_fn(move || {
+            let (head, (offset, len)): (u64, (_, u32)) = Stored::get(&mut input)?;
+            let kind = *[Kind::Repeat, Kind::Report, Kind::Fill].get(head as usize & 3)?;
+            let acked_us = if head & 4 != 0 { Some(time_us.offset_by(i32::get(&mut input)?)) } else { None };
+            let start = end.offset_by(offset);
+            (end, time_us) = (start + len, acked_us.unwrap_or(time_us));
+            Some(Run { start, end, count: (head >> 3).try_into().ok()?, kind, acked_us })
+        })
+    }
+
+    pub(super) fn unpack(&self) -> Unmatched {
+        Unmatched { runs: self.iter().collect(), forgotten: None }
+    }
+
+    pub(super) fn heap_bytes(&self) -> usize {
+        if self.0.spilled() { self.0.capacity() } else { 0 }
+    }
+
+    pub(super) fn has_resent(&self, segment: &Segment) -> bool {
+        self.iter().any(|run| run.has_resent(segment))
     }
 }
 
-stored_struct!(Unmatched { runs, forgotten });
-stored_struct!(Run { start, end - start, count, kind, acked_us });
+impl Stored for PackedRuns {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.0.len() as u64).put(out);
+        out.extend_from_slice(&self.0);
+    }
+
+    fn get(input: &mut Reader) -> Option<PackedRuns> {
+        let len = u32::get(input)? as usize;
+        input.bytes.split_off(..len).map(SmallVec::from_slice).map(PackedRuns)
+    }
+}
+
+impl Stored for Unmatched {
+    fn put(&self, out: &mut Vec<u8>) {
+        (PackedRuns::of(&self.runs), self.forgotten).put(out);
+    }
+
+    fn get(input: &mut Reader) -> Option<Unmatched> {
+        let (runs, forgotten): (PackedRuns, _) = Stored::get(input)?;
+        Some(Unmatched { forgotten, ..runs.unpack() })
+    }
+}
 
 impl Run {
     fn len(&self) -> u64 {
@@ -86,6 +144,10 @@ impl Run {
         self.end.is_after(start) && end.is_after(self.start)
     }
 
+    fn has_resent(&self, segment: &Segment) -> bool {
+        self.kind != Kind::Report && self.overlaps(segment.seq(), segment.end())
+    }
+
     fn is_continued_by(&self, next: &Run) -> bool {
         (self.end, self.kind, self.acked_us) == (next.start, next.kind, None)
             && self.len() * u64::from(next.count) == next.len() * u64::from(self.count)
@@ -102,7 +164,12 @@ impl Unmatched {
     }
 
     pub(super) fn has_resent(&self, segment: &Segment) -> bool {
-        self.runs.iter().any(|run| run.kind != Kind::Report && run.overlaps(segment.seq(), segment.end()))
+        self.runs.iter().any(|run| run.has_resent(segment))
+    }
+
+    /// `None` if the list is long, or has been.
+    pub(super) fn pack(&self) -> Option<PackedRuns> {
+        (self.runs.len() <= MAX_PACKED_RUNS && self.forgotten.is_none()).then(|| PackedRuns::of(&self.runs))
     }
 
     /// Takes in a run. Returns how many repeated segments are now known to have been reported, and whether a part of
@@ -142,8 +209,6 @@ impl Unmatched {
             Some(last) if last.is_continued_by(&run) => {
                 (last.end, last.count) = (run.end, last.count.saturating_add(run.count));
             }
-            // Most directions need room for only one.
-            None => self.runs = vec![run],
             _ => self.runs.push(run),
         }
         run.kind == Kind::Report && self.forgotten.is_some_and(|end| end.is_after(run.start))

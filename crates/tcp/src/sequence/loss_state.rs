@@ -1,10 +1,13 @@
 //! Where a stream keeps its counts and holes.
 //!
-//! Most connections meet a little loss, so small counts stay in place. A box is held only while there are
-//! holes or [`Unmatched`] repeats, or once there are gaps, large counts or runs of retransmissions without SACK.
+//! Most connections meet a little loss, so small counts stay in place, and a few [`Unmatched`] runs take a small box.
+//! The full one is held only while there are holes or many runs, or once there are gaps, large counts or runs of
+//! retransmissions without SACK.
+
+use crosstap_packet::Segment;
 
 use super::counters::SequenceCounters;
-use super::dsack::Unmatched;
+use super::dsack::{PackedRuns, Unmatched};
 use super::holes::{CaptureLoss, Holes};
 use crate::stored::flat::FlatReader;
 use crate::stored::{Reader, Stored, stored_struct};
@@ -13,7 +16,16 @@ use crate::stored::{Reader, Stored, stored_struct};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum LossState {
     Inline { counts: [u8; 7], retransmitted_bytes: u32, repeated_bytes: u32 },
+    Resent { counts: [u8; 7], rest: Box<Resent> },
     Boxed(Box<Boxed>),
+}
+
+/// What a state with small counts and a few runs has no room for.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Resent {
+    retransmitted_bytes: u32,
+    repeated_bytes: u32,
+    runs: PackedRuns,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,8 +33,11 @@ pub struct Boxed {
     pub(super) holes: Holes,
     pub(super) capture_loss: CaptureLoss,
     counters: SequenceCounters,
-    pub(super) unmatched: Unmatched,
+    unmatched: Unmatched,
 }
+
+/// Seven counts, the retransmitted bytes and the repeated bytes.
+type Small = ([u8; 7], u32, u32);
 
 const _: () = assert!(size_of::<LossState>() == 16);
 
@@ -40,33 +55,55 @@ impl LossState {
     #[inline]
     pub(super) fn boxed(&self) -> Option<&Boxed> {
         match self {
-            LossState::Inline { .. } => None,
             LossState::Boxed(boxed) => Some(boxed),
+            _ => None,
+        }
+    }
+
+    /// Its counters, or else the full box that has them.
+    #[inline(always)]
+    fn small(&self) -> Result<Small, &Boxed> {
+        match self {
+            &LossState::Inline { counts, retransmitted_bytes, repeated_bytes } => {
+                Ok((counts, retransmitted_bytes, repeated_bytes))
+            }
+            LossState::Resent { counts, rest } => {
+                Ok((*counts, rest.retransmitted_bytes, rest.repeated_bytes))
+            }
+            LossState::Boxed(boxed) => Err(boxed),
+        }
+    }
+
+    #[inline]
+    fn of((counts, retransmitted_bytes, repeated_bytes): Small, runs: Option<PackedRuns>) -> LossState {
+        match runs {
+            None => LossState::Inline { counts, retransmitted_bytes, repeated_bytes },
+            Some(runs) => LossState::Resent {
+                counts,
+                rest: Box::new(Resent { retransmitted_bytes, repeated_bytes, runs }),
+            },
         }
     }
 
     #[inline]
     pub(super) fn counters(&self) -> SequenceCounters {
-        match *self {
-            LossState::Boxed(ref boxed) => boxed.counters,
-            LossState::Inline { counts, retransmitted_bytes, repeated_bytes } => {
-                let [retransmissions, repeats, spurious, reordered, unclassified, dsacks, zero_windows] =
-                    counts.map(u32::from);
-                let (retransmitted_bytes, repeated_bytes) =
-                    (retransmitted_bytes.into(), repeated_bytes.into());
-                SequenceCounters {
-                    retransmissions,
-                    repeats,
-                    spurious,
-                    reordered,
-                    unclassified,
-                    dsacks,
-                    zero_windows,
-                    retransmitted_bytes,
-                    repeated_bytes,
-                    ..SequenceCounters::default()
-                }
-            }
+        let (counts, retransmitted_bytes, repeated_bytes) = match self.small() {
+            Ok(small) => small,
+            Err(boxed) => return boxed.counters,
+        };
+        let [retransmissions, repeats, spurious, reordered, unclassified, dsacks, zero_windows] =
+            counts.map(u32::from);
+        SequenceCounters {
+            retransmissions,
+            repeats,
+            spurious,
+            reordered,
+            unclassified,
+            dsacks,
+            zero_windows,
+            retransmitted_bytes: retransmitted_bytes.into(),
+            repeated_bytes: repeated_bytes.into(),
+            ..SequenceCounters::default()
         }
     }
 
@@ -77,7 +114,52 @@ impl LossState {
         }
         let mut counters = self.counters();
         edit(&mut counters);
-        *self = inline(&counters).unwrap_or_else(|| boxed(counters));
+        match (small(&counters), self) {
+            (Some(small), LossState::Resent { counts, rest }) => {
+                (*counts, rest.retransmitted_bytes, rest.repeated_bytes) = small;
+            }
+            (Some(small), inline) => *inline = LossState::of(small, None),
+            (None, state) => state.edit(|boxed| boxed.counters = counters),
+        }
+    }
+
+    /// Whether bytes of a segment are in a run of retransmissions.
+    #[inline]
+    pub(super) fn has_resent(&self, segment: &Segment) -> bool {
+        match self {
+            LossState::Inline { .. } => false,
+            LossState::Resent { rest, .. } => rest.runs.has_resent(segment),
+            LossState::Boxed(boxed) => boxed.unmatched.has_resent(segment),
+        }
+    }
+
+    #[inline]
+    pub(super) fn needs_sweeps(&self) -> bool {
+        match self {
+            LossState::Inline { .. } => false,
+            LossState::Resent { .. } => true,
+            LossState::Boxed(boxed) => !boxed.holes.is_idle() || !boxed.unmatched.is_empty(),
+        }
+    }
+
+    #[inline]
+    pub(super) fn heap_bytes(&self) -> usize {
+        match self {
+            LossState::Inline { .. } => 0,
+            LossState::Resent { rest, .. } => size_of::<Resent>() + rest.runs.heap_bytes(),
+            LossState::Boxed(boxed) => {
+                size_of::<Boxed>() + boxed.holes.heap_bytes() + boxed.unmatched.heap_bytes()
+            }
+        }
+    }
+
+    #[inline]
+    pub(super) fn heap_block(&self) -> Option<(*const u8, usize)> {
+        match self {
+            LossState::Inline { .. } => None,
+            LossState::Resent { rest, .. } => Some(crate::block_of(&**rest)),
+            LossState::Boxed(boxed) => Some(crate::block_of(&**boxed)),
+        }
     }
 
     pub(super) fn edit_holes<T>(&mut self, edit: impl FnOnce(&mut Holes, &mut CaptureLoss) -> T) -> T {
@@ -89,9 +171,13 @@ impl LossState {
     }
 
     fn edit<T>(&mut self, edit: impl FnOnce(&mut Boxed) -> T) -> T {
+        let counters = self.counters();
         let mut boxed = match std::mem::take(self) {
+            LossState::Inline { .. } => Box::new(Boxed { counters, ..Boxed::default() }),
+            LossState::Resent { rest, .. } => {
+                Box::new(Boxed { counters, unmatched: rest.runs.unpack(), ..Boxed::default() })
+            }
             LossState::Boxed(boxed) => boxed,
-            inline => Box::new(Boxed { counters: inline.counters(), ..Boxed::default() }),
         };
         let result = edit(&mut boxed);
         if boxed.holes.is_idle() {
@@ -100,25 +186,25 @@ impl LossState {
         if boxed.unmatched.is_empty() {
             boxed.unmatched = Unmatched::default();
         }
-        let is_plain = !boxed.needs_sweeps() && boxed.capture_loss == CaptureLoss::default();
-        *self = is_plain.then(|| inline(&boxed.counters)).flatten().unwrap_or(LossState::Boxed(boxed));
+        *self = boxed.shrunk().unwrap_or(LossState::Boxed(boxed));
         result
     }
 }
 
 impl Boxed {
-    #[inline]
-    pub(super) fn needs_sweeps(&self) -> bool {
-        !self.holes.is_idle() || !self.unmatched.is_empty()
+    /// The same state in less room, if it fits.
+    fn shrunk(&self) -> Option<LossState> {
+        if !self.holes.is_idle() || self.capture_loss != CaptureLoss::default() {
+            return None;
+        }
+        let small = small(&self.counters)?;
+        let runs = if self.unmatched.is_empty() { None } else { Some(self.unmatched.pack()?) };
+        Some(LossState::of(small, runs))
     }
 }
 
-fn boxed(counters: SequenceCounters) -> LossState {
-    LossState::Boxed(Box::new(Boxed { counters, ..Boxed::default() }))
-}
-
 #[inline]
-fn inline(counters: &SequenceCounters) -> Option<LossState> {
+fn small(counters: &SequenceCounters) -> Option<Small> {
     if counters.unrequested > 0 || counters.run.is_some() {
         return None;
     }
@@ -134,11 +220,11 @@ fn inline(counters: &SequenceCounters) -> Option<LossState> {
     } = *counters;
     let counts = [retransmissions, repeats, spurious, reordered, unclassified, dsacks, zero_windows];
     u8::try_from(counts.iter().fold(0, |all, count| all | count)).ok()?;
-    Some(LossState::Inline {
-        counts: counts.map(|count| count as u8),
-        retransmitted_bytes: counters.retransmitted_bytes.try_into().ok()?,
-        repeated_bytes: counters.repeated_bytes.try_into().ok()?,
-    })
+    Some((
+        counts.map(|count| count as u8),
+        counters.retransmitted_bytes.try_into().ok()?,
+        counters.repeated_bytes.try_into().ok()?,
+    ))
 }
 
 /// A [`LossState`] in a flat state: the common counts, the bytes retransmitted into holes, the repeated bytes, and
@@ -148,15 +234,17 @@ pub struct LossLanes(pub [u32; 4]);
 
 /// In the last lane, if the state is among the rare parts instead.
 const IS_BOXED: u32 = 1 << 24;
+/// In the last lane, if its runs are among the rare parts.
+const HAS_RUNS: u32 = 1 << 25;
 
 impl LossState {
     /// Those of a boxed state say only that it is.
     #[inline(always)]
     pub(super) fn lanes(&self) -> LossLanes {
-        LossLanes(match *self {
-            LossState::Boxed(_) => [0, 0, 0, IS_BOXED],
+        LossLanes(match self.small() {
+            Err(_) => [0, 0, 0, IS_BOXED],
             // The rarest counts are the highest bytes, which cost nothing when they are zero.
-            LossState::Inline { counts: [a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes } => [
+            Ok(([a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes)) => [
                 u32::from_le_bytes([a, b, d, c]),
                 retransmitted_bytes.wrapping_sub(repeated_bytes),
                 repeated_bytes,
@@ -165,12 +253,28 @@ impl LossState {
         })
     }
 
+    /// The same, and appends to a flat state's `rare` parts what they leave out.
+    #[inline(always)]
+    pub(super) fn flatten(&self, rare: &mut Vec<u8>) -> LossLanes {
+        let LossLanes(mut lanes) = self.lanes();
+        match self {
+            LossState::Inline { .. } => {}
+            LossState::Resent { rest, .. } => {
+                rest.runs.put(rare);
+                lanes[3] |= HAS_RUNS;
+            }
+            LossState::Boxed(boxed) => boxed.put(rare),
+        }
+        LossLanes(lanes)
+    }
+
     pub(super) fn from_lanes(LossLanes(lanes): LossLanes, input: &mut FlatReader) -> Option<LossState> {
         let [counts, refilled_bytes, repeated_bytes, rare_counts] = lanes;
         let ([a, b, d, c], [f, g, e, _]) = (counts.to_le_bytes(), rare_counts.to_le_bytes());
         let retransmitted_bytes = refilled_bytes.wrapping_add(repeated_bytes);
-        let inline = LossState::Inline { counts: [a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes };
-        Some(input.rare_if(rare_counts & IS_BOXED != 0)?.map_or(inline, LossState::Boxed))
+        let small = ([a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes);
+        let unboxed = LossState::of(small, input.rare_if(rare_counts & HAS_RUNS != 0)?);
+        Some(input.rare_if(rare_counts & IS_BOXED != 0)?.map_or(unboxed, LossState::Boxed))
     }
 
     /// As versions 1 and 2 stored it.
