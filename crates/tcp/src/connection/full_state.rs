@@ -97,6 +97,8 @@ impl FullState {
         let copied_bytes =
             |sender: &HalfConnection| sender.vantages.as_ref().map_or(0, |own| own.copied_bytes);
         let (copies_before, copied_bytes_before) = (pair.sender.copies(), copied_bytes(pair.sender));
+        let fills_hole = pair.sender.stream.first_hole_in(segment.seq(), segment.end()).is_some()
+            || pair.sender.stream.start.is_after(segment.seq());
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
@@ -107,14 +109,16 @@ impl FullState {
             // Offload can merge it with a mirror's copy of the segment before.
             let head = copied_bytes(pair.sender).wrapping_sub(copied_bytes_before) as u32;
             let start = segment.seq() + if head < segment.len { head } else { 0 };
-            pair.note_resent(segment, start..segment.end().earlier(next_before), repeats);
+            // A hole at its own tap is none if another tap has shown the original.
+            pair.note_resent(
+                segment,
+                start..segment.end().earlier(next_before),
+                repeats.max((!fills_hole).into()),
+            );
         }
-        // Of taps in series, each may take a duplicate ACK for the other's copy. So one of them is listened to.
-        let is_shared_out = || {
-            pair.sender.has_parallel_taps()
-                || !pair.sender.vantages.as_ref().is_some_and(|own| own.in_series())
-        };
-        if segment.marks.any(Marks::DSACK) && (observed.timed || (!is_copy && is_shared_out())) {
+        if segment.marks.any(Marks::DSACK)
+            && (observed.timed || pair.sender.is_heard_untimed(segment.ttl, is_copy))
+        {
             pair.note_dsack(segment);
         }
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);

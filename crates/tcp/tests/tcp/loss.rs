@@ -248,6 +248,19 @@ fn a_little_loss_leaves_nothing_on_the_heap() {
     assert_eq!(heap.collect::<Vec<_>>(), [false, false, false, true, false, true, true, true, true, false]);
 }
 
+#[test]
+fn unreported_retransmissions_take_a_few_bytes_each() {
+    let sent = (0..20).map(|at| data(50.0 + f64::from(at), at));
+    let again = (0..10).map(|at| data(400.0 + f64::from(at), 2 * at));
+    let sightings = after_handshake(sent.chain(again));
+    let mut connection = Connection::open(A, &sightings[0].segment, &RULES);
+    for sighting in &sightings[1..] {
+        connection.observe(sighting.tap, &sighting.segment, &RULES);
+    }
+    assert_eq!(connection.record(&KEY, &RULES).c2s.retransmissions, Some(10));
+    assert!(connection.heap_bytes() <= 100, "{}", connection.heap_bytes());
+}
+
 fn c2s_of_linux(rest: impl IntoIterator<Item = Sighting>) -> Direction {
     let mut sightings = after_handshake(rest);
     sightings[0] = sightings[0].id(8).with(|segment| (segment.window, segment.mss) = (64_240, 1_460));

@@ -7,6 +7,7 @@ mod handshakes;
 mod joining;
 mod jumps;
 mod links;
+mod lookalikes;
 mod loss;
 mod middleboxes;
 mod queues;

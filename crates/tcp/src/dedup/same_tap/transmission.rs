@@ -6,10 +6,9 @@
 
 use crosstap_packet::{Marks, Segment};
 
-use super::{COPY_US, LATE_COPY_US, LatestPacket, lacks_id_and_timestamp};
-use crate::connection::SeenFlags;
+use super::{COPY_US, Fingerprint, LATE_COPY_US, LatestPacket, lacks_id_and_timestamp};
 use crate::rtt::Estimate;
-use crate::seq::SegmentExt;
+use crate::seq::{SegmentExt, Timestamp};
 use crate::sequence::{LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, TICK_US};
 
 /// So many packets show whether their IP IDs count.
@@ -25,23 +24,32 @@ impl LatestPacket<'_> {
             && self.silence_us(segment) < SURELY_RETRANSMITTED_US
             && !self.is_older_than(segment)
             && !self.may_follow_its_retransmission()
+            && !self.is_its_probe(segment)
             && (self.has_old_timestamp(segment)
                 || self.has_old_ip_id(segment)
                 || self.precedes_any_answer(segment)
                 || self.lacks_cause(segment))
     }
 
-    /// Whether a mirror would have copied the handshake, so that a segment's copy is more likely a stray. If it is not,
+    /// Whether a mirror would have copied earlier packets, so that a segment's copy is more likely a stray. If it is not,
     /// the headers let each further copy be known too.
     pub fn rules_out_mirror(&self, segment: &Segment) -> bool {
-        self.sender.has(SeenFlags::ANY_SYN)
-            && !self.sender.awaits_late_copy()
-            && !lacks_id_and_timestamp(segment)
+        self.sender.seems_unmirrored() && !lacks_id_and_timestamp(segment)
     }
 
     /// A late original is as old as a copy, but has not been counted yet.
     pub(super) fn may_follow_its_retransmission(&self) -> bool {
         self.context.was_resent && self.stream.counters().retransmissions_into_holes() > 0
+    }
+
+    /// Whether the latest packet first showed the segment's bytes, and with another timestamp. A tail loss probe that
+    /// overtakes its original leaves no hole.
+    fn is_its_probe(&self, segment: &Segment) -> bool {
+        let hash_at = |ts_val: Timestamp| Fingerprint::of(&Segment { ts_val: ts_val.0, ..*segment }).hash;
+        !self.context.was_resent
+            && self
+                .ts_val
+                .is_some_and(|newest| newest != segment.ts_val() && hash_at(newest) == self.fingerprint.hash)
     }
 
     /// Whether it took much longer than the latest packet to reach the tap, on a path that keeps packets in order.
@@ -53,13 +61,13 @@ impl LatestPacket<'_> {
         (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us) && self.stream.counters().reordered == 0
     }
 
-    /// Whether its IP ID is as far behind the latest as its first transmission's is.
+    /// Whether its IP ID is as far behind the latest as its first transmission's is, on a path that keeps packets in order.
     fn has_old_ip_id(&self, segment: &Segment) -> bool {
         let segments_behind = (self.stream.next - segment.end()) / segment.len;
         // Some stacks retransmit with the old ID. But not with the old timestamp, nor so soon unless asked.
-        let is_believed = segment.marks.any(Marks::TIMESTAMPS)
-            || (!self.context.peer_repeats_ack && self.stream.counters().reordered == 0);
+        let is_believed = segment.marks.any(Marks::TIMESTAMPS) || !self.context.peer_repeats_ack;
         is_believed
+            && self.stream.counters().reordered == 0
             && self.silence_us(segment) <= LATE_COPY_US
             && self.sender.sightings >= TELLING_IDS
             && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))

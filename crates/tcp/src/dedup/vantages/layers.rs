@@ -57,6 +57,15 @@ impl Vantages {
 }
 
 impl HalfConnection {
+    /// Whether a sighting at a vantage that does not time it stands for its packet.
+    /// Of taps in series, each may take a duplicate ACK for the other's copy, so one tap or layer speaks for all.
+    pub fn is_heard_untimed(&self, ttl: u8, is_copy: bool) -> bool {
+        match self.vantages.as_deref().filter(|own| own.in_series()) {
+            Some(own) => own.list.len() > 2 && ttl == self.ttl && !(is_copy && own.has_duplicates()),
+            None => !is_copy,
+        }
+    }
+
     /// How many layers it crosses, if its own bytes or its `peer`'s show that there are several.
     #[inline]
     pub fn layers(&self, peer: &HalfConnection) -> Option<u64> {

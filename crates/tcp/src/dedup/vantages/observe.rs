@@ -334,8 +334,9 @@ impl HalfConnection {
         context: &Context,
     ) -> (Observation, bool) {
         let segment = sighting.segment;
-        // A mirror's copy that has been missed would pass for an overtaken packet.
-        let knows_order = !sighting.joins && !vantages.has_duplicates();
+        // A mirror's copy that has been missed would pass for an overtaken packet. Sprayed taps seem to be in series
+        // when they show such copies.
+        let knows_order = !sighting.joins && !vantages.has_duplicates() && !self.has(SeenFlags::SPRAYED);
         let vantage = &mut vantages.list[sighting.at];
         if sighting.joins {
             // A vantage that joins at the start will see every event itself, so it counts from zero. A later

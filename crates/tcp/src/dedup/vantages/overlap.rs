@@ -73,8 +73,10 @@ impl Vantages {
             }
             return false;
         }
-        let (own, is_joining_packet) =
-            (self.overlap_at(sighting.at), self.joining_packet == Some(sighting.fingerprint));
+        let own = self.overlap_at(sighting.at);
+        // With bare headers, the joining packet's retransmission looks like it. But its vantage has passed it.
+        let is_joining_packet =
+            self.joining_packet == Some(sighting.fingerprint) && sighting.in_order_on_vantage;
         let overlaps = (sighting.segment.len > 0 && !sighting.is_new())
             && (is_joining_packet || (is_match && (carries_on || own.is_some())));
         if let Some(mut own) =

@@ -94,7 +94,10 @@ impl Vantages {
             Some(false) if !joins && segment.span() == 0 => -MATCH,
             _ => self.match_score(sighting, sender),
         };
-        let carries_on = !joins && segment.len > 0 && segment.seq() == self.list[sighting.at].stream.next;
+        // Under spraying, a vantage gets two segments in a row by chance.
+        let carries_on = (!joins && !sender.has(SeenFlags::SPRAYED))
+            && segment.len > 0
+            && segment.seq() == self.list[sighting.at].stream.next;
         // A vantage that skips nothing shares no packets out, whatever the others skip.
         let sees_all = carries_on && (before > 0 || self.overlap_at(sighting.at).is_some());
         self.series_score = SeriesScore(match match_score {

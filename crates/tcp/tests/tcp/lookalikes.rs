@@ -1,0 +1,86 @@
+//! Retransmissions and mirrors that resemble something else by chance, as captures of Linux TCP show them.
+
+use crosstap_packet::{Marks, TapId};
+
+use crate::script::*;
+
+const D: TapId = 3;
+
+/// The first `4 * rounds` segments, dealt out to taps A and C so that C shows the third of each four late.
+fn sprayed(rounds: u32) -> impl Iterator<Item = Sighting> {
+    (0..rounds).flat_map(|round| {
+        let (ms, first) = (50.0 + f64::from(round), 4 * round);
+        [(0, C), (1, A), (3, A), (2, C)]
+            .into_iter()
+            .zip([0.0, 0.1, 0.2, 0.3])
+            .map(move |((index, tap), later_ms)| data(ms + later_ms, first + index).at(tap))
+    })
+}
+
+#[test]
+fn the_first_segment_on_a_new_route_may_be_retransmitted_there() {
+    for headers in ALL_HEADERS {
+        let moved = [data(100.0, 1), data(330.0, 1), data(400.0, 2), data(401.0, 3)].map(|own| own.at(C));
+        let sent = [data(50.0, 0), ack(60.0, 1), ack(340.0, 2), ack(411.0, 4)].into_iter().chain(moved);
+        let c2s = record(&dressed(after_handshake(sent), headers)).c2s;
+        assert_eq!((c2s.bytes, c2s.retransmissions), (500, Some(1)), "{headers:?}");
+    }
+}
+
+#[test]
+fn a_sprayed_retransmission_right_behind_its_original_proves_no_series() {
+    let sent = sprayed(8).chain([data(60.0, 31).at(C), ack(70.0, 32)]);
+    let c2s = record(&after_handshake(sent)).c2s;
+    assert_eq!((c2s.bytes, c2s.retransmissions, c2s.reordered), (3_300, Some(1), None));
+}
+
+#[test]
+fn a_late_mirror_at_sprayed_taps_invents_no_reordering() {
+    // Tap C's clock is slow. It shows an original after tap A has shown its retransmission.
+    let at_a = [(50.0, 0, 15), (50.3, 2, 15), (50.7, 5, 15), (50.8, 6, 15), (52.5, 3, 17)];
+    let at_c = [(75.1, 1, 15), (75.4, 3, 15), (75.5, 4, 15), (77.3, 0, 17)];
+    let show = |tap| move |(ms, index, ts_val)| data(ms, index).stamped(ts_val, 0).at(tap);
+    let sent = [at_a.map(show(A)).to_vec(), at_c.map(show(C)).to_vec()].concat();
+    let copies = sent.iter().map(|sighting| sighting.later(30.0));
+    let mut sent = after_handshake(sent.iter().copied().chain(copies).chain([ack(56.0, 7)]));
+    (sent[0], sent[2]) = (sent[0].at(C).later(72.0), sent[2].at(C).later(34.3));
+    sent[1] = sent[1].later(38.0);
+    assert_eq!(record(&sent).c2s.reordered.unwrap_or(0), 0);
+}
+
+#[test]
+fn a_tail_loss_probe_that_overtakes_its_original_is_a_retransmission() {
+    let sent = [data(50.0, 0).stamped(50, 0), data(74.0, 1).stamped(74, 0), data(76.0, 1).stamped(50, 0)];
+    let c2s = record(&after_handshake(sent.into_iter().chain([ack(60.0, 1), ack(84.0, 2)]))).c2s;
+    assert_eq!((c2s.bytes, c2s.retransmissions), (300, Some(1)));
+}
+
+#[test]
+fn a_retransmission_may_be_overtaken_on_a_path_that_reorders() {
+    let sent =
+        [(50.0, 1, 50, 11), (50.5, 0, 50, 10), (51.0, 2, 51, 12), (100.0, 3, 100, 14), (100.5, 2, 100, 13)]
+            .map(|(ms, index, ts_val, id)| data(ms, index).stamped(ts_val, 0).id(id));
+    let c2s = record(&after_handshake(sent.into_iter().chain([ack(61.0, 2), ack(111.0, 4)]))).c2s;
+    assert_eq!((c2s.bytes, c2s.retransmissions), (500, Some(1)));
+}
+
+#[test]
+fn a_mirror_is_found_though_the_copy_of_its_syn_is_missing() {
+    let acks = (1..=20).map(|count| client(100.0 + f64::from(count), "A", 1_100, 5_000 + count * 100, 0));
+    let answer = (0..20).map(|at| server(70.0 + f64::from(at), "A", 5_000 + at * 100, 1_100, 100));
+    let mut sent = dressed(after_handshake(acks.chain(answer).chain([data(50.0, 0)])), Headers::Timestamps);
+    let mirrored = sent.iter().filter(|own| own.tap == A && own.ms() >= 50.0);
+    sent.extend(Vec::from_iter(mirrored.map(|own| own.later(0.05))));
+    assert_eq!(record(&sent).c2s.packets, 23);
+}
+
+#[test]
+fn behind_two_sprayed_layers_a_dsack_reports_what_another_tap_first_showed() {
+    let report = ack(320.0, 3).sacking(1_100, 1_200, Marks::DSACK);
+    let sent =
+        [data(50.0, 0), data(51.0, 1).at(C), data(52.0, 2), data(300.0, 1), ack(62.0, 3), report.at(D)];
+    let first_layer = dressed(after_handshake(sent), Headers::Timestamps);
+    let second_layer = Vec::from_iter(first_layer.iter().map(|own| own.routed(own.tap + 4, 1.5)));
+    let c2s = record(&[first_layer, second_layer].concat()).c2s;
+    assert_eq!((c2s.retransmissions, c2s.spurious_retransmissions), (Some(1), Some(1)));
+}
