@@ -233,8 +233,8 @@ groups:
           )
         labels: {severity: warning}
         annotations:
-          summary: '{{ humanize $value }} attempts to connect failed in a minute at {{ or $labels.tap "all taps" }}, as in a SYN flood.'
-          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+          summary: '{{ humanize $value }} attempts to connect failed in a minute at {{ or $labels.tap $labels.site $labels.group "all taps" }}, as in a SYN flood.'
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       # The shortfall must be 20 connections and five standard deviations, so that a quiet tap's chance is no alert.
       - alert: CrosstapHandshakesFailing
@@ -245,8 +245,8 @@ groups:
               * (1 - crosstap:traffic_established_ratio:usual)), 20)
         labels: {severity: warning}
         annotations:
-          summary: Only {{ humanizePercentage $value }} of attempts to connect succeed at {{ or $labels.tap "all taps" }}, far fewer than usual.
-          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+          summary: Only {{ humanizePercentage $value }} of attempts to connect succeed at {{ or $labels.tap $labels.site $labels.group "all taps" }}, far fewer than usual.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       # This `for` and the next wait for a second minute.
       - alert: CrosstapRttRise
@@ -256,8 +256,8 @@ groups:
         for: 90s
         labels: {severity: warning}
         annotations:
-          summary: Round trips at {{ or $labels.tap "all taps" }} have risen to {{ humanizeDuration $value }}.
-          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+          summary: Round trips at {{ or $labels.tap $labels.site $labels.group "all taps" }} have risen to {{ humanizeDuration $value }}.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       - alert: CrosstapAsymmetryChanged
         expr: >
@@ -266,8 +266,8 @@ groups:
         for: 90s
         labels: {severity: warning}
         annotations:
-          summary: Routes have changed at {{ or $labels.tap "all taps" }}, where {{ humanizePercentage $value }} of new connections are now asymmetric.
-          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with $labels.tap }}&tap={{ urlquery . }}{{ end }}&range=15m'
+          summary: Routes have changed at {{ or $labels.tap $labels.site $labels.group "all taps" }}, where {{ humanizePercentage $value }} of new connections are now asymmetric.
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview{{ with index $labels $labels.by }}&{{ $labels.by }}={{ urlquery . }}{{ end }}&range=15m'
 
       # A new cluster's first figures take up to 100 s.
       - alert: CrosstapTrafficFiguresStale
