@@ -212,14 +212,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Link {{ $labels.link }} lost {{ humanizePercentage $value }} of its segments in a minute.
-          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview&link={{ urlquery $labels.link }}&range=15m'
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=links&link={{ urlquery $labels.link }}&range=15m'
 
       - alert: CrosstapLinkDead
         expr: crosstap_traffic_link_dead == 1 and on (job, instance) crosstap:traffic_fresh
         labels: {severity: critical}
         annotations:
           summary: Link {{ $labels.link }} has dropped everything.
-          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=overview&link={{ urlquery $labels.link }}&range=15m'
+          console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=links&link={{ urlquery $labels.link }}&range=15m'
 
       # More customers raise the attempts too, but do not lower the share that succeeds.
       # The second case needs no usual figure, so it holds from the first minute and through a long flood.

@@ -30,7 +30,7 @@ tests:
           - exp_labels: {severity: warning, job: crosstap-console, instance: "c:8470", link: a>b}
             exp_annotations:
               summary: Link a>b lost 2% of its segments in a minute.
-              console: http://c:8470/?view=overview&link=a%3Eb&range=15m
+              console: http://c:8470/?view=links&link=a%3Eb&range=15m
       - {alertname: CrosstapLinkDead, eval_time: 1m}
       - {alertname: CrosstapLinkLoss, eval_time: 2m}
       - alertname: CrosstapLinkDead
@@ -39,7 +39,7 @@ tests:
           - exp_labels: {severity: critical, job: crosstap-console, instance: "c:8470", link: a>b}
             exp_annotations:
               summary: Link a>b has dropped everything.
-              console: http://c:8470/?view=overview&link=a%3Eb&range=15m
+              console: http://c:8470/?view=links&link=a%3Eb&range=15m
       - {alertname: CrosstapLinkDead, eval_time: 3m}
 
   - name: more customers are quiet, and a flood fires
