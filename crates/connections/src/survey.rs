@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_export::Labels;
 use crosstap_protocol::ids::ShardId;
-use crosstap_report::OpenPieces;
+use crosstap_report::{OpenPieces, StillOpen};
 
 use crate::{Answer, ShardAnswer};
 
@@ -24,6 +24,22 @@ pub struct Survey {
 }
 
 impl Survey {
+    /// How many connections to ask each node for, to rank those of a link.
+    pub const RANKED: usize = 20_000;
+
+    /// A ranking goes on without the nodes, and says what it lacks.
+    pub fn for_ranking(survey: anyhow::Result<Survey>) -> StillOpen {
+        let (pieces, doubts) = match survey {
+            Ok(Survey { pieces, has_more, mut doubts, .. }) => {
+                doubts.extend(has_more.then(|| "more match than the nodes send at once".into()));
+                (Some(pieces), doubts)
+            }
+            Err(error) => (None, vec![format!("{error:#}")]),
+        };
+        let note = |doubt| format!("Open connections may be missing from these rows: {doubt}.");
+        StillOpen { pieces, doubts: doubts.into_iter().map(note).collect() }
+    }
+
     /// Each of `answers` is a node's, or says why that node gave none.
     pub fn of(shard_count: u16, answers: Vec<Result<Answer, String>>) -> Survey {
         let (mut all, mut failures) = (Answer::default(), Vec::new());

@@ -84,21 +84,27 @@ let ranked;
 async function affected(question) {
   const [deadline, lists] = [AbortSignal.timeout(RANKING_MS), []];
   const connections = (address) => linkTo("connections", { link: question.link, address });
-  let answer;
+  // An answer's first note says how it was counted, and the others what it may lack.
+  const doubts = new Set();
+  let method;
   try {
     // One at a time, so that other pages keep their turns at the sink.
     for (const [by, heading] of [["client", "Client"], ["prefix", "Clients' prefix"], ["server", "Server"]]) {
-      answer = await ask("report/links", { ...question, by, limit: ADDRESSES_LISTED }, deadline);
+      const answer = await ask("report/links", { ...question, by, limit: ADDRESSES_LISTED }, deadline);
+      method = answer.notes[0];
+      answer.notes.slice(1).forEach((note) => doubts.add(note));
       lists.push(table([
         [heading, (row) => html("a", { class: "name", href: connections(row[by]) }, row[by])],
         ["#Lost", (row) => exact(row.lost_between_taps)],
-      ], objects(answer), `${heading}: ${problems.size ? "unknown, since not everything was searched" : "none in the records so far"}.`));
+        ["#Open", (row) => exact(row.open)],
+      ], objects(answer), `${heading}: ${problems.size || doubts.size ? "none in what was searched" : "none"}.`));
     }
   } catch (error) {
     if (error.name === "AbortError") throw error;
     return errorCard(AFFECTED, deadline.aborted ? new Error("Unknown: the search ran out of time. Choose a shorter range, such as the worst minute.") : error);
   }
-  return card(AFFECTED, `The worst ${ADDRESSES_LISTED} of each. ${answer.notes.join(" ")}`,
+  return card(AFFECTED, `The worst ${ADDRESSES_LISTED} of each, and how many of their connections are still open. ${method}`,
+    [...doubts].map((doubt) => html("p", { class: "warn" }, doubt)),
     html("div", { class: "columns three" }, lists),
     html("p", {}, html("a", { href: connections() }, "Show the connections that lost segments on it")));
 }

@@ -18,7 +18,7 @@ use crosstap_record::Record;
 use crosstap_report::text::{Value, open_values, record_columns, record_values};
 use crosstap_report::{
     JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, community_id, find_connections, find_records,
-    latest_minute_us,
+    latest_minute_us, report_with_open,
 };
 use crosstap_sink::{Order, Sink, SinkError};
 use futures::TryStreamExt;
@@ -87,9 +87,13 @@ async fn report(
     parameters: Parameters,
 ) -> Result<Json<Table>, Refusal> {
     let kind = Kind::from_str(&kind, false).map_err(|problem| Refusal(StatusCode::NOT_FOUND, problem))?;
-    let query = options(parameters)?;
+    let query: crosstap_report::Query = options(parameters)?;
     let _turn = api.turns.acquire().await;
-    Ok(Json(crosstap_report::report(&api.sink, kind, &query).await?))
+    let open = match api.open.as_ref().zip(query.ranked_connections()) {
+        Some((ask, filter)) => Some(Survey::for_ranking(ask(filter, Survey::RANKED).await)),
+        None => None,
+    };
+    Ok(Json(report_with_open(&api.sink, kind, &query, open).await?))
 }
 
 #[derive(clap::Args)]

@@ -1,4 +1,5 @@
-//! Ranks the clients, servers and prefixes that lost segments on one link. Summaries do not hold them, so it reads records.
+//! Ranks the clients, servers and prefixes that lost segments on one link. Summaries do not hold them, so it reads records,
+//! and adds the open connections that its caller has got from the nodes.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -13,44 +14,81 @@ use ipnet::IpNet;
 
 use crate::measures::count;
 use crate::text::Value;
-use crate::{By, Query, RecordFilter, ReportError, Table, TimeRange, find_records};
+use crate::{By, OpenPieces, Query, RecordFilter, ReportError, Table, TimeRange, find_records};
 
 /// The longest prefixes that networks route to each other, for IPv4 and for IPv6.
 const PREFIX_BITS: [u8; 2] = [24, 48];
 /// They take about 200 MB.
 const MOST_ROWS: usize = 1_000_000;
 
-const NOTES: [&str; 2] = [
-    "These rows are from the records that overlap the range. A record names only its worst link, and not when it lost \
-     there, so they need not add up to the link's loss.",
-    "A connection that is still open has no record yet, and is not in these rows.",
-];
+const NOTE: &str = "These rows are from the records that overlap the range. A record names only its worst link, and not \
+                    when it lost there, so they need not add up to the link's loss.";
+const NOT_ASKED: &str = "The nodes were not asked, so connections that are still open are not in these rows. \
+                         Start crosstap with the cluster's configuration file to add them.";
+
+/// What the running nodes hold of a link's connections.
+pub struct StillOpen {
+    /// `None` if the nodes could not be asked.
+    pub pieces: Option<OpenPieces>,
+    /// Sentences on why some may be missing.
+    pub doubts: Vec<String>,
+}
 
 /// What the records of one address or prefix lost on the link.
 #[derive(Default)]
 struct Losses {
     records: u64,
+    /// Those of them that the nodes still hold.
+    open: u64,
     lost: u64,
     /// Of the directions that lost them.
     packets: u64,
     last_seen_us: u64,
 }
 
-/// The rows of a query with a link, by client, server or prefix.
-pub async fn rank(sink: &Sink, query: &Query, by: By) -> Result<Table, ReportError> {
-    let minutes = query.time.minutes();
-    let (from_us, to_us) = (Some(minutes.start * MINUTE_US), minutes.end.checked_mul(MINUTE_US));
-    let filter = RecordFilter {
-        link: query.link.clone(),
-        time: TimeRange { from_us, to_us },
-        active: true,
-        established: query.established,
-        ..RecordFilter::default()
-    };
+impl Query {
+    /// The connections that it ranks, if it asks who lost segments on a link.
+    pub fn ranked_connections(&self) -> Option<RecordFilter> {
+        let minutes = self.time.minutes();
+        let (from_us, to_us) = (Some(minutes.start * MINUTE_US), minutes.end.checked_mul(MINUTE_US));
+        self.ranks_addresses().then(|| RecordFilter {
+            link: self.link.clone(),
+            time: TimeRange { from_us, to_us },
+            active: true,
+            established: self.established,
+            ..RecordFilter::default()
+        })
+    }
+}
+
+/// The first `limit` rows by client, server or prefix.
+pub async fn rank(
+    sink: &Sink,
+    filter: RecordFilter,
+    by: By,
+    limit: usize,
+    open: Option<StillOpen>,
+) -> Result<Table, ReportError> {
+    let open = open.unwrap_or_else(|| StillOpen { pieces: None, doubts: vec![NOT_ASKED.into()] });
     let (mut ranking, mut problems) = (Ranking { by, filter: &filter, rows: HashMap::new() }, Vec::new());
+    // The sink may have an open piece too, or parts of it, if it was exported early or has closed meanwhile.
+    let mut counted = HashMap::new();
+    if let Some(OpenPieces { records, labels }) = &open.pieces {
+        for record in records.iter().filter(|record| filter.passes(record, labels)) {
+            ranking.add(record, labels).open += 1;
+            counted.insert((record.client, record.server), record.first_seen_us..=record.last_seen_us);
+        }
+    }
+    let is_counted = |record: &Record| {
+        counted
+            .get(&(record.client, record.server))
+            .is_some_and(|times_us| times_us.contains(&record.first_seen_us))
+    };
     let mut search = pin!(find_records(sink, filter.clone(), Order::OldestFirst)?);
     while let Some(found) = search.try_next().await? {
-        found.records.iter().for_each(|record| ranking.add(record, &found.labels));
+        for record in found.records.iter().filter(|record| !is_counted(record)) {
+            ranking.add(record, &found.labels);
+        }
         problems.extend(found.problems);
         if ranking.rows.len() > MOST_ROWS {
             return Err(ReportError::Question(
@@ -58,7 +96,7 @@ pub async fn rank(sink: &Sink, query: &Query, by: By) -> Result<Table, ReportErr
             ));
         }
     }
-    Ok(ranking.into_table(query.limit.unwrap_or(usize::MAX), problems))
+    Ok(ranking.into_table(limit, open, problems))
 }
 
 struct Ranking<'a> {
@@ -68,7 +106,7 @@ struct Ranking<'a> {
 }
 
 impl Ranking<'_> {
-    fn add(&mut self, record: &Record, labels: &Labels) {
+    fn add(&mut self, record: &Record, labels: &Labels) -> &mut Losses {
         let address = if self.by == By::Server { record.server } else { record.client }.ip().to_canonical();
         let key = match self.by {
             By::Prefix => IpNet::new_assert(address, PREFIX_BITS[usize::from(address.is_ipv6())]).trunc(),
@@ -78,16 +116,15 @@ impl Ranking<'_> {
         row.records += 1;
         row.last_seen_us = row.last_seen_us.max(record.last_seen_us);
         for direction in [&record.c2s, &record.s2c] {
-            let link =
-                direction.lost_between.map(|(up, down)| [up, down].map(|tap| labels.tap_name(tap)).join(">"));
-            if link == self.filter.link && direction.lost_between_taps > Some(0) {
+            if self.filter.lost_on_link(direction, labels) {
                 row.lost += u64::from(direction.lost_between_taps.unwrap_or(0));
                 row.packets = row.packets.saturating_add(direction.packets);
             }
         }
+        row
     }
 
-    fn into_table(self, limit: usize, problems: Vec<Problem>) -> Table {
+    fn into_table(self, limit: usize, open: StillOpen, problems: Vec<Problem>) -> Table {
         let mut rows = Vec::from_iter(self.rows);
         rows.sort_unstable_by_key(|(key, row)| (Reverse(row.lost), *key));
         let row = |(key, row): (IpNet, Losses)| {
@@ -97,6 +134,7 @@ impl Ranking<'_> {
                 count(row.packets),
                 count(row.records),
                 Value::Time(row.last_seen_us as i64),
+                if open.pieces.is_some() { count(row.open) } else { Value::Null },
             ]
         };
         let key = match self.by {
@@ -105,9 +143,9 @@ impl Ranking<'_> {
             _ => "client",
         };
         Table {
-            columns: vec![key, "lost_between_taps", "packets", "records", "last_seen"],
+            columns: vec![key, "lost_between_taps", "packets", "records", "last_seen", "open"],
             rows: rows.into_iter().take(limit).map(row).collect(),
-            notes: NOTES.map(String::from).into(),
+            notes: [vec![NOTE.into()], open.doubts].concat(),
             problems,
         }
     }

@@ -24,12 +24,13 @@ mod traffic;
 mod view;
 mod worst_minutes;
 
+pub use affected::StillOpen;
 pub use community_id::community_id;
 pub use joined::{JoinLimits, Joined, OpenPieces, find_connections};
 pub use load::latest_minute_us;
 pub use lookup::{Found, RecordFilter, find_records};
 pub use query::{By, Kind, Query};
-pub use report::{ReportError, report};
+pub use report::{ReportError, report, report_with_open};
 pub use table::Table;
 pub use time::{TimeRange, parse_time};
 pub use traffic::{Traffic, TrafficRow, latest_traffic};

@@ -129,12 +129,7 @@ impl RecordFilter {
         let saw = |filter: &Option<String>, taps: &Taps| {
             filter.as_ref().is_none_or(|name| taps.iter().any(|&tap| labels.tap_name(tap) == name))
         };
-        let lost_on_link = |direction: &Direction| {
-            // Version 1 names the taps also where nothing was lost.
-            direction.lost_between.filter(|_| direction.lost_between_taps > Some(0)).is_some_and(
-                |(up, down)| self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down))),
-            )
-        };
+        let lost_on_link = |direction| self.lost_on_link(direction, labels);
         self.passes_endpoints([record.client, record.server])
             && (saw(&self.tap, &record.c2s.taps) || saw(&self.tap, &record.s2c.taps))
             && saw(&self.c2s_tap, &record.c2s.taps)
@@ -150,6 +145,14 @@ impl RecordFilter {
             && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
             && (!self.partial || !record.partial_reasons.is_empty())
             && (self.partial_scope.is_none() || self.partial_scope == record.partial_scope())
+    }
+
+    /// Whether the filter's link is the one on which the direction lost the most.
+    pub(crate) fn lost_on_link(&self, direction: &Direction, labels: &Labels) -> bool {
+        // Version 1 names the taps also where nothing was lost.
+        direction.lost_between.filter(|_| direction.lost_between_taps > Some(0)).is_some_and(|(up, down)| {
+            self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down)))
+        })
     }
 
     fn search(&self, file: &RecordFile, row_group: usize) -> Result<Found, FormatError> {

@@ -18,7 +18,7 @@ use crate::text::Value;
 use crate::time::now_us;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
-use crate::{By, Kind, Query, Table, affected, load};
+use crate::{By, Kind, Query, StillOpen, Table, affected, load};
 
 pub(crate) const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
 
@@ -40,13 +40,23 @@ pub enum ReportError {
 
 /// Answers from the sink's summaries alone, except for a link's addresses. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
+    report_with_open(sink, kind, query, None).await
+}
+
+/// Also ranks the `open` connections, which are the nodes' answer to [`Query::ranked_connections`].
+pub async fn report_with_open(
+    sink: &Sink,
+    kind: Kind,
+    query: &Query,
+    open: Option<StillOpen>,
+) -> Result<Table, ReportError> {
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
     let blank = View { summary, kind, by, scope, query, missing, dead_links: &[], doubted_links: &[] };
-    let mut table = match query.ranks_addresses() {
-        true => affected::rank(sink, query, by).await?,
-        false => tabulate(sink, blank).await?,
+    let mut table = match query.ranked_connections() {
+        Some(filter) => affected::rank(sink, filter, by, query.limit.unwrap_or(usize::MAX), open).await?,
+        None => tabulate(sink, blank).await?,
     };
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)

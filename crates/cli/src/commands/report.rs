@@ -1,7 +1,12 @@
 //! `crosstap report`: answers one question from the summaries.
 
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use crosstap_config::Config;
+use crosstap_connections::{Survey, Surveyor};
 use crosstap_report::text::Format;
-use crosstap_report::{By, Kind, Query, report};
+use crosstap_report::{By, Kind, Query, StillOpen, report_with_open};
 use crosstap_sink::Sink;
 use tokio::runtime::{Builder, Runtime};
 
@@ -18,6 +23,9 @@ pub struct Args {
     sink: String,
     #[command(flatten)]
     query: Query,
+    /// The cluster's configuration file, to count open connections among a link's clients, servers or prefixes
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     /// How rows are printed
     #[arg(long, default_value = "table")]
     format: Format,
@@ -33,12 +41,15 @@ fn runtime() -> std::io::Result<Runtime> {
 
 async fn answer(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
-    let table = report(&sink, args.kind, &args.query).await?;
+    let open = ask_nodes(&args).await?;
+    let has_all_open = open.as_ref().is_none_or(|open| open.doubts.is_empty());
+    let table = report_with_open(&sink, args.kind, &args.query, open).await?;
     table.print(std::io::stdout().lock(), args.format, output::screen_width())?;
     if args.format != Format::Table {
         table.print_notes(std::io::stderr().lock(), "crosstap: ", None)?;
     }
     output::check_whole(table.problems)?;
+    ensure!(has_all_open, "the answer may not be whole");
     if table.rows.is_empty() {
         output::explain_empty(&sink, &args.sink).await?;
         if args.query.by == Some(By::Group) || args.query.group.is_some() {
@@ -48,6 +59,16 @@ async fn answer(args: Args) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+async fn ask_nodes(args: &Args) -> anyhow::Result<Option<StillOpen>> {
+    let Some(path) = &args.config else { return Ok(None) };
+    let filter = args
+        .query
+        .ranked_connections()
+        .context("--config goes only with --link and --by client, server or prefix")?;
+    let surveyor = Surveyor::new(&Config::load(path)?)?;
+    Ok(Some(Survey::for_ranking(surveyor.ask(&filter, Survey::RANKED).await)))
 }
 
 #[cfg(test)]

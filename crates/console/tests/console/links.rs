@@ -3,17 +3,20 @@
 use std::process::Command;
 use std::sync::Arc;
 
+use crosstap_connections::{Answer, ShardAnswer, Survey};
+use crosstap_console::OpenSource;
 use crosstap_export::{Exporter, Labels, PrefixGroups};
+use crosstap_protocol::ids::ShardId;
 use crosstap_record::{Direction, Handshake, Path, Record};
 use crosstap_report::parse_time;
-use crosstap_testkit::{PushWhole, find_program};
+use crosstap_testkit::{PushWhole, RecordMaker, find_program};
 
 use crate::browser::{link_with, render};
 use crate::server::Server;
 
 /// Three downloads after 10:00. Two lose segments on the way from `east` to `west`.
-async fn incident() -> Server {
-    let server = Server::start(None, None).await;
+async fn incident(open: Option<OpenSource>) -> Server {
+    let server = Server::with_nodes(None, None, open).await;
     let taps = [("east", "oslo"), ("west", "oslo"), ("north", "bergen")];
     let taps = taps.map(|(tap, site)| (tap.to_owned(), site.to_owned())).into();
     let groups = PrefixGroups::parse("2001:db8:1::/48 mobile").unwrap();
@@ -43,7 +46,7 @@ async fn incident() -> Server {
 #[tokio::test]
 async fn an_alerts_address_leads_to_the_link_its_minute_and_its_customers() {
     let Some(chromium) = find_program("chromium") else { return };
-    let server = incident().await;
+    let server = incident(None).await;
     let link = render(&chromium, &server, "?view=overview&link=east%3Ewest&range=15m").await;
     for truth in [" → west</h1>", ">5.5%<", ">2027-01-15 10:03</a>", ">2001:db8:2::/48<", ">2001:db8:f::1<"]
     {
@@ -61,7 +64,7 @@ async fn an_alerts_address_leads_to_the_link_its_minute_and_its_customers() {
 #[tokio::test]
 async fn links_are_ranked_and_a_site_or_a_group_narrows_a_view() {
     let Some(chromium) = find_program("chromium") else { return };
-    let server = incident().await;
+    let server = incident(None).await;
     let all = render(&chromium, &server, "?view=links&range=15m").await;
     assert!(all.find(" → west<").unwrap() < all.find(">west → north<").unwrap(), "{all}");
     let site = render(&chromium, &server, "?view=links&range=15m&site=bergen").await;
@@ -76,7 +79,7 @@ async fn links_are_ranked_and_a_site_or_a_group_narrows_a_view() {
 #[tokio::test]
 async fn a_filter_that_cannot_apply_is_explained_without_naming_options() {
     let Some(chromium) = find_program("chromium") else { return };
-    let server = incident().await;
+    let server = incident(None).await;
     for (address, cause) in [
         ("view=links&group=mobile", "Links are not counted by prefix group"),
         ("link=west>north&site=oslo", "One link cannot be narrowed"),
@@ -129,4 +132,21 @@ async fn an_overview_of_old_summaries_says_that_it_includes_failed_handshakes() 
     assert!(Command::new("cp").args(["-r", sample]).arg(server.dir.path()).status().unwrap().success());
     let page = render(&chromium, &server, "?to=2026-01-01T01:00").await;
     assert!(page.contains("include failed handshakes") && page.contains("<span>Asymmetric</span>"), "{page}");
+}
+
+#[tokio::test]
+async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shards() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let mut record = RecordMaker::new(5, 2).next().unwrap();
+    record.last_seen_us = parse_time("2027-01-15 10:03:40").unwrap();
+    record.client = "192.0.2.77:1000".parse().unwrap();
+    (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(9000));
+    let taps = vec!["east".to_owned(), "west".to_owned()];
+    let shards = vec![ShardAnswer { shard: ShardId(0), position_us: 1, records: vec![record] }];
+    let answer = Answer { taps, shards, ..Answer::default() };
+    let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
+    let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
+    let page = render(&chromium, &server, "?link=east%3Ewest").await;
+    let row = ">192.0.2.77</a></td><td class=\"number\">9,000</td><td class=\"number\">1</td>";
+    assert!(page.contains(row) && page.contains("1 of 2 shards did not answer"), "{page}");
 }

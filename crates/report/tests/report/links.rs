@@ -2,8 +2,12 @@
 
 use crosstap_export::{Exporter, seal};
 use crosstap_record::{Direction, Handshake, Record};
-use crosstap_report::{Kind, parse_time, report};
+use crosstap_report::{
+    Kind, OpenPieces, RecordFilter, StillOpen, find_records, parse_time, report, report_with_open,
+};
+use crosstap_sink::Order;
 use crosstap_testkit::PushWhole;
+use futures::TryStreamExt;
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, options};
@@ -112,4 +116,29 @@ async fn a_filter_that_links_cannot_take_is_refused_with_its_cause() {
         let error = report(&fixture.sink, kind, &options(line)).await.expect_err(line).to_string();
         assert!(error.contains(cause), "{line}: {error}");
     }
+}
+
+#[tokio::test]
+async fn open_connections_are_ranked_with_the_records_and_count_once() {
+    let (fixture, query) = (incident().await, options(&format!("{LINK} --by client --limit 2")));
+    let filter: RecordFilter = options("--address 100.64.1.2");
+    let found: Vec<_> =
+        find_records(&fixture.sink, filter, Order::OldestFirst).unwrap().try_collect().await.unwrap();
+    let found = found.into_iter().find(|found| !found.records.is_empty()).unwrap();
+    let exported = &found.records[0];
+    let with_loss = |port, lost| Record {
+        client: (exported.client.ip(), port).into(),
+        s2c: Direction { lost_between_taps: Some(lost), ..exported.s2c.clone() },
+        ..exported.clone()
+    };
+    // The first is the sink's piece again. The last has lost nothing.
+    let records = vec![with_loss(1, 6), with_loss(2, 30), with_loss(3, 0)];
+    let open = StillOpen { pieces: Some(OpenPieces { records, labels: found.labels }), doubts: Vec::new() };
+    let cells = |rows: Vec<Vec<_>>| Value::from_iter(rows.iter().map(|row| json!([row[0], row[1], row[5]])));
+    let table = report_with_open(&fixture.sink, Kind::Links, &query, Some(open)).await.unwrap();
+    assert_eq!(cells(table.rows), json!([["100.64.1.2", 36, 2], ["2001:db8:1:2::1", 9, 0]]));
+
+    let table = report(&fixture.sink, Kind::Links, &query).await.unwrap();
+    assert_eq!(cells(table.rows), json!([["2001:db8:1:2::1", 9, null], ["100.64.1.1", 7, null]]));
+    assert!(table.notes[1].contains("still open are not in these rows"), "{:?}", table.notes);
 }
