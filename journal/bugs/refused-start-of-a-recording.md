@@ -28,7 +28,9 @@ Two more ways were rejected on paper:
 | Leave the last step open | The first agent would have no answer for it, and the run no end, until a file comes that may never come. |
 | Stamp them with the next step's start | Their times would be false, and the same file would no longer make the same batches, on which resuming relies. |
 
+The agent now goes by where the tap is declared: see [abandoned-shard-blames-a-recording.md](abandoned-shard-blames-a-recording.md).
+
 **Cost.** None for a recording of which nothing is refused.
 
-**Tests.** `a_recording_that_began_before_the_shards_position_has_a_gap_there` failed before the fix.
+**Tests.** `a_recording_that_began_before_its_tap_was_declared_has_a_gap_there` failed before the fix.
 `agents::a_recording_that_follows_on_within_a_finished_batch_…` in `crates/cli` checks that exactly those packets are unacknowledged, spooled and a gap.

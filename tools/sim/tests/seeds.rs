@@ -142,3 +142,9 @@ fn all_late_records_are_counted_if_timeouts_are_shortened_in_a_sink_outage() {
 fn the_worst_delay_is_right_after_a_lone_node_has_died_with_its_agents() {
     check([801_595].into_iter());
 }
+
+/// See journal/bugs/abandoned-shard-blames-a-recording.md.
+#[test]
+fn a_shard_that_is_abandoned_names_no_recorded_tap_as_missing() {
+    check([1_001_785, 1_002_510, 1_003_563].into_iter());
+}

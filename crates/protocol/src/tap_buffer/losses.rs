@@ -129,6 +129,7 @@ mod tests {
                     took_over: false,
                     has_predecessor: false,
                     was_dark: false,
+                    from_us: 0,
                     until_us,
                     nodes,
                     version: 0,

@@ -91,11 +91,11 @@ impl ShardQueue {
         })
     }
 
-    /// If the shard was past this step when it met the feed, connections lack packets where it goes on.
-    pub fn mark_refused_start(&mut self, step_start_us: u64) {
-        let start = self.refused.within(0..u64::MAX).next();
-        if let Some(start) = start.filter(|span| span.start == 0 && span.contains(&step_start_us)) {
-            self.gaps.insert(start.end..start.end + 1);
+    /// Declares a gap at `from_us`, where the tap begins to count, if a slice from before that is held. Connections
+    /// there lack its packets. Acks cannot tell this, since a shard that has lost its state refuses all earlier time too.
+    pub fn mark_refused_start(&mut self, from_us: u64) {
+        if self.oldest_us().is_some_and(|step_start_us| step_start_us < from_us) {
+            self.gaps.insert(from_us..from_us + 1);
         }
     }
 

@@ -36,6 +36,7 @@ fn a_long_sparse_recorded_feed_keeps_few_messages_waiting() {
             took_over: false,
             has_predecessor: false,
             was_dark: false,
+            from_us: 0,
             until_us: None,
             nodes: Vec::new(),
             version: 0,
@@ -73,6 +74,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
                     took_over: false,
                     has_predecessor: false,
                     was_dark: false,
+                    from_us: 0,
                     until_us: None,
                     nodes: Vec::new(),
                     version: 0,
@@ -101,6 +103,7 @@ fn the_last_heartbeat_after_a_live_batch_has_its_watermark() {
             took_over: false,
             has_predecessor: false,
             was_dark: false,
+            from_us: 0,
             until_us: None,
             nodes: Vec::new(),
             version: 0,
@@ -150,6 +153,7 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
                 took_over: false,
                 has_predecessor: false,
                 was_dark: false,
+                from_us: 0,
                 until_us: None,
                 nodes: Vec::new(),
                 version: 0,
@@ -182,6 +186,7 @@ fn welcome(took_over: bool) -> ToTap {
         took_over,
         has_predecessor: took_over,
         was_dark: false,
+        from_us: 0,
         until_us: None,
         nodes: Vec::new(),
         version: 0,
@@ -304,25 +309,48 @@ fn a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_p
     assert_eq!(doubtful(false, 2), [true, true, false, false], "the shard was abandoned");
 }
 
+/// Where the gaps begin in what the node is sent next.
+fn sent_gaps_us(buffer: &mut TapBuffer) -> Vec<u64> {
+    let messages = sent(buffer, 0);
+    let gaps = data_parts(&messages).into_iter().flat_map(|part| part.gaps.missed.within(0..u64::MAX));
+    gaps.map(|gap| gap.start).collect()
+}
+
 #[test]
-fn a_recording_that_began_before_the_shards_position_has_a_gap_there() {
-    let gaps = |first_s, is_read_first: bool| {
+fn a_recording_that_began_before_its_tap_was_declared_has_a_gap_there() {
+    let gaps = |first_s, position_s, is_read_first: bool| {
         let buffer = &mut tap(false);
         let read = |buffer: &mut TapBuffer| (first_s..6).for_each(|second| push(buffer, second));
         is_read_first.then(|| read(buffer));
         connect(buffer, 0);
-        buffer.handle_message(0, ack(1, 3, Spans::before(3 * SECOND)));
+        let mut message = welcome(false);
+        if let ToTap::Welcome { from_us, .. } = &mut message {
+            *from_us = 3 * SECOND;
+        }
+        buffer.handle_message(0, message);
+        buffer.handle_message(0, ack(1, position_s, Spans::before(position_s * SECOND)));
         (!is_read_first).then(|| read(buffer));
-        let parts = sent(buffer, 0).into_iter().flat_map(|message| match message {
-            ToNode::Data(data) => data.parts,
-            _ => Vec::new(),
-        });
-        Vec::from_iter(
-            parts.filter_map(|part| part.gaps.missed.within(0..u64::MAX).next().map(|gap| gap.start)),
-        )
+        sent_gaps_us(buffer)
     };
-    assert_eq!([gaps(2, true), gaps(2, false)], [[3 * SECOND]; 2]);
-    assert!(gaps(3, true).is_empty() && gaps(4, false).is_empty());
+    assert_eq!([gaps(2, 3, true), gaps(2, 3, false)], [[3 * SECOND]; 2]);
+    assert_eq!([gaps(2, 1, true), gaps(2, 1, false)], [[3 * SECOND]; 2], "the shard is not there yet");
+    assert!(gaps(3, 3, true).is_empty() && gaps(4, 3, false).is_empty());
+}
+
+#[test]
+fn a_recording_has_no_gap_where_an_abandoned_shard_goes_on() {
+    for is_restarted in [false, true] {
+        let buffer = &mut tap(false);
+        (1..6).for_each(|second| push(buffer, second));
+        connect(buffer, 0);
+        if !is_restarted {
+            buffer.handle_message(0, ack(1, 0, Spans::default()));
+            sent(buffer, 0);
+        }
+        buffer.handle_message(0, ack(2, 3, Spans::before(3 * SECOND)));
+        assert_eq!(sent_gaps_us(buffer), []);
+        assert_eq!(buffer.counters().refused, 2);
+    }
 }
 
 #[test]
@@ -590,6 +618,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
                 took_over: false,
                 has_predecessor: false,
                 was_dark: false,
+                from_us: 0,
                 until_us: None,
                 nodes: Vec::new(),
                 version: 0,
@@ -675,6 +704,7 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
             took_over: false,
             has_predecessor: false,
             was_dark: false,
+            from_us: 0,
             until_us: None,
             nodes,
             version,
