@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-pub use crate::boot::{Founding, Mark, Marks};
+pub use crate::boot::{Founding, LoggedSink, Mark, Marks};
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
@@ -55,9 +55,9 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
         false
     }
 
-    /// Where this peer reaches the sink that has the [`Marks`], if the state says so.
-    fn sink_address(&self, _name: &str) -> Option<String> {
-        None
+    /// What the state says of the sink that has the [`Marks`], for this peer.
+    fn sink(&self, _name: &str) -> LoggedSink {
+        LoggedSink::default()
     }
 }
 

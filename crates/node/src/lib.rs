@@ -11,6 +11,7 @@ mod founding;
 mod free_space;
 mod handle;
 mod joining;
+mod left_sinks;
 mod listener;
 mod mark_reads;
 mod marker;
@@ -46,6 +47,7 @@ use crosstap_cluster::worker::Worker;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Founding, Machine};
 use crosstap_export::PrefixGroups;
+use crosstap_export::layout::marker_name;
 use crosstap_net::{Identity, Tls};
 use crosstap_protocol::clock::HostClock;
 use disk::Disk;
@@ -106,7 +108,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     })
     .with_context(in_data_dir)?;
     let genesis = setup::genesis(config);
-    let marker = crosstap_export::layout::marker_name(&credentials.hash_key());
+    let marker = marker_name(&credentials.hash_key());
     let fits = || data_dir::fits_key(data_dir, &store, credentials.hash_key(), &genesis);
     data_dir::claim(data_dir, &marker, options.adopt_data, fits).await.with_context(in_data_dir)?;
     let disk = Disk::new(store)?;
@@ -189,6 +191,7 @@ async fn join_and_serve(
     let workers: Vec<_> = workers.collect::<Result<_, _>>()?;
     services.workers.get_or_init(|| workers.clone());
     tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
+    tokio::spawn(left_sinks::watch(name.clone(), marker_name(&hash_key), consensus.state()));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
     let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone());
     let mut driver = Driver {

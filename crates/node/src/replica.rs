@@ -1,7 +1,7 @@
 //! The cluster state as Raft's state machine.
 
 use crosstap_cluster::state::{StoredCommand, StoredState};
-use crosstap_consensus::{Machine, Peer};
+use crosstap_consensus::{LoggedSink, Machine, Peer};
 use crosstap_protocol::admin::NodeSpec;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,8 @@ impl Machine for Replica {
         cluster.node_named(name).is_none() && cluster.members.iter().any(|member| member.spec.name == name)
     }
 
-    fn sink_address(&self, name: &str) -> Option<String> {
-        self.0.current().sink.address(name).map(String::from)
+    fn sink(&self, name: &str) -> LoggedSink {
+        let sink = &self.0.current().sink;
+        LoggedSink { address: sink.address(name).map(String::from), moves: sink.moves() }
     }
 }

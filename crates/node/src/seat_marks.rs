@@ -1,16 +1,18 @@
 //! The marks in the sink's `nodes/`, by which the only voter tells that its disk is current.
 //!
 //! Every running node keeps `NAME.mark` there. `NAME.voter` is empty, and is written before that node gets a vote.
+//! They prove nothing in a sink that the cluster [has left](crate::left_sinks).
 
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use crosstap_consensus::{Mark, Marks};
+use crosstap_consensus::{LoggedSink, Mark, Marks};
 use crosstap_export::layout::NODES;
 use crosstap_sink::{Sink, SinkError};
 use futures::future::BoxFuture;
 
+use crate::left_sinks::noted_moves;
 use crate::sink::NodeSink;
 
 const TIMEOUT: Duration = Duration::from_secs(15);
@@ -35,17 +37,32 @@ impl SeatMarks {
 impl Marks for SeatMarks {
     /// The configuration's sink comes first, since an old log may name one that the cluster has left. But a file that
     /// is ahead of `admin move-sink`, or behind it, must not keep the node from starting.
-    fn read(&self, logged: Option<String>) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+    fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
         Box::pin(async move {
-            let configured = marks_in(&self.unchecked).await;
-            let has_own = configured.as_ref().is_ok_and(|marks| marks.contains_key(self.sink.node()));
-            let Some(address) = logged.filter(|address| !has_own && address != self.unchecked.address())
-            else {
-                return configured;
-            };
-            let sink =
-                self.logged.get_or_init(|| Sink::open_marked(&address, None).map_err(|it| it.to_string()));
-            marks_in(sink.as_ref()?).await
+            let marker = self.sink.marker_name();
+            let (mut sink, mut files) = (&self.unchecked, files_in(&self.unchecked).await);
+            let is_decisive = files.as_ref().is_ok_and(|files| match noted_moves(files, &marker) {
+                0 => highest_marks(files).contains_key(self.sink.node()),
+                moves => moves > logged.moves,
+            });
+            if let Some(address) = logged.address.filter(|address| !is_decisive && address != sink.address())
+            {
+                let open = || Sink::open_marked(&address, None).map_err(|error| error.to_string());
+                sink = self.logged.get_or_init(open).as_ref()?;
+                files = files_in(sink).await;
+            }
+            let files = files?;
+            let moves = noted_moves(&files, &marker);
+            if moves > logged.moves {
+                return Err(format!(
+                    "the cluster has left the sink {}, and this node's disk is from before that; give it the \
+                     present configuration and start the other nodes, or if it is to go on from here by itself, \
+                     remove the files {}",
+                    sink.address(),
+                    sink.location(&format!("{NODES}/*.moved"))
+                ));
+            }
+            Ok(highest_marks(&files))
         })
     }
 
@@ -61,8 +78,9 @@ pub fn voter_path(name: &str) -> String {
     format!("{NODES}/{name}.voter")
 }
 
-async fn marks_in(sink: &Sink) -> Result<BTreeMap<String, Mark>, String> {
-    bounded(sink, async { Ok(highest_marks(&sink.entries(NODES).await?.files)) }).await
+async fn files_in(sink: &Sink) -> Result<Vec<String>, String> {
+    let entries = bounded(sink, sink.entries(NODES)).await;
+    entries.map(|entries| entries.files).map_err(|error| format!("{error}; bring the sink back"))
 }
 
 async fn bounded<T>(sink: &Sink, request: impl Future<Output = Result<T, SinkError>>) -> Result<T, String> {

@@ -117,6 +117,10 @@ impl NodeSink {
         &self.0.node
     }
 
+    pub fn marker_name(&self) -> String {
+        self.place().marker.name.clone()
+    }
+
     /// The present sink. Its requests fail while it is away.
     pub fn files(&self) -> Sink {
         self.place().files.clone()

@@ -138,6 +138,72 @@ fn the_only_voter_starts_with_a_file_that_is_ahead_of_the_move_or_behind_it() {
     assert_all_packets_reach(&mut rig, &new);
 }
 
+#[track_caller]
+fn await_note(sink: &Path) {
+    let began = Instant::now();
+    let is_note = |file: fs::DirEntry| file.path().extension().is_some_and(|ending| ending == "moved");
+    while !fs::read_dir(sink.join("nodes")).unwrap().flatten().any(is_note) {
+        assert!(began.elapsed() < LIMIT, "the move was not noted in {sink:?}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+fn move_sink(rig: &Rig, sink: &Path) {
+    fs::create_dir_all(sink).unwrap();
+    configure(rig, sink);
+    succeed(&mut rig.command("admin move-sink"));
+}
+
+#[test]
+fn a_sink_that_the_cluster_has_left_vouches_for_no_disk_until_it_moves_back() {
+    let mut rig = Rig::start(1, &[] as &[&str], Duration::from_secs(18));
+    await_sink(&rig, 0, 1);
+    let [new, away, first_disk, later_disk] =
+        ["new", "away", "first-disk", "later-disk"].map(|name| rig.dir.path().join(name));
+    let (old, data) = (rig.sink(), rig.cluster.config.dir.join("data/n1"));
+    let serves = |rig: &mut Rig| {
+        restart(rig, 0..1);
+        rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
+    };
+    rig.cluster.nodes[0].kill().unwrap();
+    succeed(Command::new("cp").arg("-a").args([&data, &first_disk]));
+    serves(&mut rig);
+
+    // The old sink is away during the move, and until the node has restarted.
+    fs::rename(&old, &away).unwrap();
+    move_sink(&rig, &new);
+    serves(&mut rig);
+    fs::rename(away, &old).unwrap();
+    await_note(&old);
+
+    rig.cluster.nodes[0].kill().unwrap();
+    fs::rename(&data, &later_disk).unwrap();
+    fs::rename(first_disk, &data).unwrap();
+    configure(&rig, &old);
+    rig.cluster.nodes[0].start().unwrap();
+    await_reply(&rig, 0, "/health", "the cluster has left the sink");
+
+    // A disk that knows of the move goes by the new sink, though its file names the old one.
+    rig.cluster.nodes[0].kill().unwrap();
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(later_disk, &data).unwrap();
+    let later_voter = new.join("nodes/n2.voter");
+    fs::write(&later_voter, "").unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    await_reply(&rig, 0, "/health", "there is no answer from n2");
+    fs::remove_file(later_voter).unwrap();
+    rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
+
+    move_sink(&rig, &old);
+    await_note(&new);
+    // A copy of all files takes the note along.
+    succeed(Command::new("cp").arg("-rn").args([new.join("nodes"), old.clone()]));
+    fs::remove_dir_all(new).unwrap();
+    serves(&mut rig);
+    succeed(&mut rig.command(TRAFFIC));
+    assert_all_packets_reach(&mut rig, &old);
+}
+
 #[test]
 fn the_sink_is_not_moved_to_where_the_leader_cannot_write() {
     let rig = Rig::start(1, &[] as &[&str], Duration::from_secs(18));

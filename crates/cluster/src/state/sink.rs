@@ -31,6 +31,16 @@ impl StatedSink {
         self.addresses.get(node).map(String::as_str)
     }
 
+    pub fn moves(&self) -> u64 {
+        self.id.0
+    }
+
+    /// The addresses of earlier sinks, but not the one at which this node reaches the present one.
+    pub fn left_by(&self, node: &str) -> impl Iterator<Item = &str> {
+        let present = self.address(node);
+        self.former.iter().map(String::as_str).filter(move |&address| Some(address) != present)
+    }
+
     pub fn is_former(&self, address: &str) -> bool {
         self.former.contains(address)
     }

@@ -14,11 +14,20 @@ use crate::{Machine, Peer};
 
 /// The marks that nodes leave in the sink, which is not rolled back with any node's disk. Errors are for the operator.
 pub trait Marks: Send + Sync {
-    /// Each node's highest mark. `logged` is this node's [address for the sink](Machine::sink_address) by its own log.
-    fn read(&self, logged: Option<String>) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>>;
+    /// Each node's highest mark. It fails if the sink is away, or shows that the log is out of date, and says what to do.
+    fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>>;
 
     /// Leaves [`Mark::Voter`] for this node, durably.
     fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>>;
+}
+
+/// The sink by a node's own log.
+#[derive(Default)]
+pub struct LoggedSink {
+    /// Where this node reaches it, if the log says so.
+    pub address: Option<String>,
+    /// How often it has been moved.
+    pub moves: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -54,8 +63,7 @@ pub fn check_seat<M: Machine>(
     }
 
     let unproven = "this node is the only voter, and only the sink can show that its disk is current";
-    let marks =
-        marks.map_err(|error| format!("{unproven}: {error}; bring the sink back, or see --force-vote"))?;
+    let marks = marks.map_err(|error| format!("{unproven}: {error}, or see --force-vote"))?;
     if !marks.contains_key(me) && !is_new(&poll.reports[&poll.me]) {
         return Err(format!(
             "{unproven}, but it has no mark of this node, so the sink is unmounted or was emptied; bring it \

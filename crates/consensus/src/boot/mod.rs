@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use openraft::storage::RaftStateMachine;
 
 pub use self::founding::Founding;
-pub use self::lone::{Mark, Marks};
+pub use self::lone::{LoggedSink, Mark, Marks};
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
 use crate::driver::Local;
@@ -325,7 +325,7 @@ impl<'a, M: Machine> Boot<'a, M> {
     async fn check_seat(&self, poll: &Poll) -> Result<(), String> {
         match &self.state {
             Some(state) if !self.force_vote && self.decides_alone(poll) => {
-                let marks = self.local.marks.read(state.sink_address(poll.me.as_str())).await;
+                let marks = self.local.marks.read(state.sink(poll.me.as_str())).await;
                 lone::check_seat(state, &self.local.dialer.seeds, poll, marks)
             }
             _ => Ok(()),

@@ -72,7 +72,10 @@ impl Sink {
 }
 
 impl Marks for Sink {
-    fn read(&self, _: Option<String>) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+    fn read(
+        &self,
+        _: crosstap_consensus::LoggedSink,
+    ) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
         ready(self.0.lock().unwrap().clone().ok_or("the sink is away".into())).boxed()
     }
 
