@@ -22,12 +22,12 @@ Real TCP is 16 paced uploads through a TUN relay between two taps.
 | generated | `pair-loss=2%` from the start | `LinkLoss` 124 s, on both directions of that pair alone. The thinner direction ended again while still lossy |
 | generated | 2,000 spoofed SYNs/s for 30 s, half answered | `SynFlood` and `HandshakesFailing` 94 s, for all taps; no RTT or asymmetry alert |
 | generated | all nodes killed | `TrafficFiguresStale` 220 s |
-| generated | healthy for 22 minutes; two nodes killed in turn, one the leader; an agent of two taps down for 5 s and for 45 s | nothing |
+| generated | healthy for 30 minutes; two nodes killed in turn, one the leader; an agent of two taps down for 5 s and for 45 s | nothing |
 | real TCP | 2% loss from second 10 of a minute | `LinkLoss` 154 s. The first minute read 1.66% and did not fire; the second 2.01% |
 | real TCP | RTT from 5.5 to 60 ms | `RttRise` 194 s |
 | real TCP | 100% loss | `LinkDead` 64 s |
 
-`AsymmetryChanged` has fired only under promtool. After the 45 s gap, the two taps and the total stayed not whole for the rest of the run, since
+`AsymmetryChanged` has fired only under promtool. After the 45 s gap, the two taps and the total were not whole (the total for 13 minutes), since
 over a tenth of their packets were still left out. Their links kept their loss ratios.
 
 `analyze` on `carrier,taps=140,pps=60k,packets=30,duration=150s`:
