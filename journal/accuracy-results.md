@@ -210,3 +210,24 @@ marked partial.
 | `elephant,seed=7405,duration=5s` | 55,472 | 0 | 0 |
 
 In `nat` every port is reused, a quarter of them with a nearby ISN.
+
+## The set of e961ec6
+
+Seeds 9501 to 9503, with the settings of the manual's three runs. The errors were the same at ace5a20.
+
+| 11,141 connections | truth | crosstap's error | at 0209a84 | tshark's | tcptrace's |
+|---|--:|--:|--:|--:|--:|
+| retransmissions | 23,476 | **368 (1.6%)** | 368 | 458% | 456% |
+| the same, without the six scenarios with copies or clock offsets | 18,511 | 2.0% | 2.0% | 40% | 61% |
+| spurious ones, where not null; their truth is the retransmissions less the losses | 2,779 | 1,148 | 1,205 | | |
+| reordered segments, where not null; 307 sprayed directions are null | 1,999 | 57 | 57 | 54,891 | 25,036 |
+| `lost_before_tap` | 11,716 | 1,012 | 1,012 | | |
+| `lost_between_taps` | 1,196 | 0 | 0 | | |
+| `lost_after_tap`, where it is not null | 7,040 | 253 | 315 | | |
+| bytes | 1.6 G | 0 | 0 | | |
+
+Every connection has exactly one record, and none is partial. Each count and RTT is null as often as at 0209a84. Most of the other tools' error comes from copies and clock offsets, which they
+do not expect. Most of crosstap's is [loss that leaves no trace](../docs/record.md#limits).
+
+`rtt_min_us` is within 10% or 2 ms of the client kernel's minimum for 97.9% of established connections in the worst run. For uploads through a
+queue, `rtt_mean_us` is 16% off the kernel's smoothed RTT with TCP timestamps, and 66% below it without. These are the same at 0209a84.

@@ -35,7 +35,8 @@ from 171 to 175. At taps in series the error in `reordered` falls from 12 to 0.
 **What the headers do not decide.** With neither IP ID nor timestamp, a duplicate of the newest segment has the bytes of a retransmission that
 queued behind it. An original after its retransmission has those of a loss and a needless second try.
 
-**Cost.** A direction that retransmits holds about 250 bytes until its stream has moved 256 KiB, and 3.6 s have passed since the acknowledgement.
+**Cost.** A direction that retransmits holds a box until its stream has moved 256 KiB, and 3.6 s have passed since the acknowledgement. It had about 250 bytes,
+and was [later packed](lookalikes.md#memory).
 The `cost` example's lossy connections, of 690 sightings on average, have 236 bytes on the heap for 0.6.0's 106, and 132 encoded for 104. At one tap a
 packet takes 27 ns for 24 to 25, in two runs each on a busy machine. These figures include the other changes to `tcp` since that release.
 
