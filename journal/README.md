@@ -9,12 +9,13 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | Entry | Holds |
 |---|---|
 | [Every known bug](known-bugs.md) | Those that are open, and a file for each that was fixed |
-| The check of the promises, on [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
+| The check of the promises, on [0.7.0](promise-check-of-0.7.0.md), [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
 | [Upgrades](upgrade-check.md), [load](load-on-one-machine.md) | Killing and upgrading the released versions; killing a node in a burst |
 | [Review of the speed work](review-of-speed-work.md) | Why folding was removed. The entries on folding and stretches below are history |
 | Second looks at the [tracker](second-look-tracker.md), [agent](second-look-agent.md), [copies](second-look-copies.md), [controller](second-look-control.md), and [sink and inputs](second-look-sink-and-inputs.md) | Independent attempts to break each fix |
 | [Failed runs of CI](failed-ci-runs.md) | The cause and fix of each |
 | [Testers](testers.md) | What independent testers found in 0.3.0 to 0.5.0 and their fixes, and which fixes were undone |
+| [Review of 0.7.0](review-of-0.7.0.md) | A model's verdicts on three reclassified issues, the changed tests, and the riskiest logic |
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, memory, availability and formats |
 
 ## The goal, and how it is measured
@@ -136,6 +137,9 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Reports that say less](reports-that-say-less.md) | Bounds, deleted summaries, the starts of gaps, and open pieces. |
 | [One row for a connection](one-row-for-a-connection.md) | How `records` and the views join a connection's pieces. |
 | [The console's search](console-search.md) | Join on the server, and search by what reports count; fall back to records when that takes too long. |
+| [Open connections](open-connections.md) | Ask the workers, a bounded part of a shard at a time. |
+| [Traffic alerts](traffic-alerts.md) | The console exports gauges of one finished minute; the thresholds, and the times to fire. |
+| [Incidents on a link](link-incidents.md) | A link's addresses come from records and open connections, not from summaries. |
 | [Sink marker](sink-marker.md) | A marker file tells a sink from its bare mount point. |
 | [Sink checks](sink-checks.md) | A checksum for each column chunk; files know their path and their counterparts. |
 | [S3 and containers](s3-answers-and-container-capture.md) | Three habits of the S3 library, the sink's mount, and capturing in a container. |
@@ -150,6 +154,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Fault test](fault-test-findings.md) | Judge real processes from the taps' own histories; the bugs that this found. |
 | [Tighter checks](tighter-checks.md) | Where the checkers were too loose, and what they found afterwards. |
 | [Restored checks](restored-checks.md) | Each check that had become weaker than the brief, what it is now, and what it found. |
+| [Looser checks](looser-checks.md) | Four checks, narrowed to what a run's evidence shows. |
 | [Site cut](site-cut.md) | An independent check on separate machines: nothing is lost, but waiting makes records late. |
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache. |
 | [Bursts and hot spots](bursts-and-hot-spots.md) | Keep freed memory only while the budget has room; results of a SYN burst, a NAT and one 40 Gb/s connection. |

@@ -2,6 +2,26 @@
 
 The [README](../README.md#known-issues) lists those that are open, all but one with a test that is expected to fail. This page has the rest.
 
+## Open, without a test
+
+Worst first.
+
+| | |
+|---|---|
+| In a cluster of two, the voter does not wait for the other node. After a power cut on an old disk it can lose or double what was acknowledged since, unless the other's log is copied to it | [promises](promise-check-of-0.7.0.md) |
+| A sink that is swapped for a copy under all nodes, without `move-sink`, is accepted. A restored `founding-ticket` founds again if the sink shows no marks | [the sink](stated-sink.md) |
+| Loss behind a proxy that raises the TTL is booked between the taps if only one direction passes both, or in a short connection whose taps' clocks are 120 ms apart | [TTLs](changing-ttls.md) |
+| A handover after loss or reordering can count as retransmissions. A sampled mirror adds about one to ten uploads. Sprayed layers stay unmarked if no tap lacks 6 kB | [TTLs](changing-ttls.md) |
+| A live tap's clock error that is longer than `idle-timeout` marks nothing. Nor does one that begins and ends while taps in series never pause | [clocks](connections-that-contradict-clocks.md) |
+| Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
+| A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
+| Drop counts are lost without a mark if the sink is away for over an hour and the leader changes | [summaries](figures-in-summaries.md) |
+| After a tap's gap of tens of seconds, its rows stay short of whole for long, and the alerts for handshakes, RTT and asymmetry are silent there. Not traced | [alerts](traffic-alerts.md) |
+| A real connection of over 100,000 packets a second that passes a bound counts as a flood. A storm of repeats in an old connection does not for a long time | [floods](flood-on-one-key.md) |
+| A busy named tunnel that ends for good keeps its tap dark until its next frame, or the agent's restart | [tunnels](bugs/s5-forged-tunnels.md) |
+| With two nodes, a voter that restarts between the edit of its file and `move-sink` exits. Put the old sink back in the file | [promises](promise-check-of-0.7.0.md) |
+| `tools/sim/planted-bugs.sh` fails: no seed of 300 catches "one node may give up a tap", though three unit tests do | [review](review-of-0.7.0.md) |
+
 ## Seen once, or suspected
 
 No test shows these.
@@ -10,10 +30,8 @@ No test shows these.
 |---|---|
 | A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
-| Two holders that have both lost a piece, and both refuse writes, may count each other. Reasoned, not seen | [copies](bugs/holder-that-cannot-write-its-copy-again.md) |
-| Under memory pressure and a changed `idle-timeout`, 40,230 records took up to 30.4 s in one run, and `status` counted none as late. Not traced | [promises](promise-check-of-0.6.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
-| `resume-after-eviction` has twice had a failover of 4.8 s, where 4 s are allowed, both times on a machine with several times more work than cores | [fault test](fault-test-results.md) |
+| `resume-after-eviction` has three times had a failover of 4.6 to 4.8 s, where 4 s are allowed, each time on a machine with several times more work than cores | [fault test](fault-test-results.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
 
 ## Limits that are not counted as bugs
@@ -21,7 +39,6 @@ No test shows these.
 | | |
 |---|---|
 | Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
-| The gates against the accuracy of 0209a84 and 0.3.0 fail a few cells: small ones, and those of [moved routes](bugs/late-start-at-a-route-change.md) | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
 | With a store that takes 3 s a request, a node's restart made 200 to 730 of 10,035 records late. That is two faults at once | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
 | An earlier run's empty capture that is fed after the next run has begun counts for that one. The two look the same | [empty captures](bugs/empty-capture-again.md) |
@@ -179,7 +196,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`status` could not tell a stalled tap from one that was cut off](bugs/late-count-after-a-stall.md)
 - [Records that were on time counted as late after quick restarts](bugs/late-count-in-a-restart-loop.md)
 - [`status` dated a file by its second upload](bugs/late-for-a-second-upload.md)
-- [A route change passes for a late start where ports are reused (open)](bugs/late-start-at-a-route-change.md)
+- [A route change passes for a late start where ports are reused](bugs/late-start-at-a-route-change.md)
 - [A leader on a narrow link kept its office, and held up every shard](bugs/leader-on-a-narrow-link.md)
 - [A leap in capture time had all dormant connections written in one commit](bugs/leap-in-time-passes-the-budget.md)
 - [An agent logged ten lines a second while a node waited to join](bugs/log-of-a-node-that-waits.md)
