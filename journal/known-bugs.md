@@ -12,6 +12,7 @@ Worst first.
 | A sink that is swapped for a copy under all nodes, without `move-sink`, is accepted. A restored `founding-ticket` founds again if the sink shows no marks | [the sink](stated-sink.md) |
 | Loss behind a proxy that raises the TTL is booked between the taps if only one direction passes both, or in a short connection whose taps' clocks are 120 ms apart | [TTLs](changing-ttls.md) |
 | A handover after loss or reordering can count as retransmissions. A sampled mirror adds about one to ten uploads. Sprayed layers stay unmarked if no tap lacks 6 kB | [TTLs](changing-ttls.md) |
+| The accuracy gate against 0.6.0 fails 4 of 180 cells on new captures, three of them under spraying. One sprayed connection without IP IDs or timestamps, at taps 250 ms apart, makes most of the error in `bytes` | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A live tap's clock error that is longer than `idle-timeout` marks nothing. Nor does one that begins and ends while taps in series never pause | [clocks](connections-that-contradict-clocks.md) |
 | Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
 | A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
@@ -19,6 +20,7 @@ Worst first.
 | After a tap's gap of tens of seconds, its rows stay short of whole for long, and the alerts for handshakes, RTT and asymmetry are silent there. Not traced | [alerts](traffic-alerts.md) |
 | A real connection of over 100,000 packets a second that passes a bound counts as a flood. A storm of repeats in an old connection does not for a long time | [floods](flood-on-one-key.md) |
 | A busy named tunnel that ends for good keeps its tap dark until its next frame, or the agent's restart | [tunnels](bugs/s5-forged-tunnels.md) |
+| Recordings that are resumed across the upgrade from 0.6.0 can give needless `after_gap` marks | [promises](promise-check-of-0.7.0.md) |
 | With two nodes, a voter that restarts between the edit of its file and `move-sink` exits. Put the old sink back in the file | [promises](promise-check-of-0.7.0.md) |
 | `tools/sim/planted-bugs.sh` fails: no seed of 300 catches "one node may give up a tap", though three unit tests do | [review](review-of-0.7.0.md) |
 
