@@ -67,6 +67,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Queues and handovers](queues-and-handovers.md) | A copy at the next tap has no time limit. What each rule for copies is worth. |
 | [Changing TTLs](changing-ttls.md) | A tap's vantage follows a new TTL; four more faults of taps in series. |
 | [The same transmission](the-same-transmission.md) | Runs of retransmissions for D-SACKs, copies of single packets, and late originals. |
+| [Lookalikes](lookalikes.md) | What new captures made of the rules for copies, and packing the runs. |
 | [Contradicted clocks](connections-that-contradict-clocks.md) | A connection that contradicts the clocks marks itself. |
 | [Joining on evidence](joining-on-evidence.md) | A segment joins a connection on evidence. Nearness alone makes the records ambiguous. |
 | [Shifted sequence numbers](shifted-sequence-numbers.md) | Translate a middlebox's second numbering into the first. |

@@ -9,7 +9,7 @@ Worst first.
 | | |
 |---|---|
 | In a cluster of two, the voter does not wait for the other node. After a power cut on an old disk it can lose or double what was acknowledged since, unless the other's log is copied to it | [promises](promise-check-of-0.7.0.md) |
-| A sink that is swapped for a copy under all nodes, without `move-sink`, is accepted. A restored `founding-ticket` founds again if the sink shows no marks | [the sink](stated-sink.md) |
+| A sink that is swapped for a copy under all nodes, without `move-sink`, is accepted. A restored `founding-ticket` founds again if the sink shows no marks. An old sink that no node could write to still vouches for an only voter's old disk | [the sink](stated-sink.md) |
 | Loss behind a proxy that raises the TTL is booked between the taps if only one direction passes both, or in a short connection whose taps' clocks are 120 ms apart | [TTLs](changing-ttls.md) |
 | A handover after loss or reordering can count as retransmissions. A sampled mirror adds about one to ten uploads. Sprayed layers stay unmarked if no tap lacks 6 kB | [TTLs](changing-ttls.md) |
 | The accuracy gate against 0.6.0 fails 4 of 180 cells on new captures, three of them under spraying. One sprayed connection without IP IDs or timestamps, at taps 250 ms apart, makes most of the error in `bytes` | [accuracy](../docs/accuracy.md#against-the-last-release) |
@@ -284,3 +284,6 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`init` put three of five voters in one of three sites](bugs/voters-in-one-site.md)
 - [A node's window was taken for a tap's narrow link](bugs/window-taken-for-a-narrow-link.md)
 - [Writes to a sink's directory that never returned stopped publishing, or filled a node's memory](bugs/writes-to-a-dead-mount.md)
+- [`feed_gap_ms` was far too small after a buffer overflowed](bugs/feed-gap-too-small.md)
+- [After `abandon`, records named healthy recorded taps as missing](bugs/abandoned-shard-blames-a-recording.md)
+- [A sink that the cluster had left vouched for an old disk](bugs/a-left-sink-vouches-for-an-old-disk.md)
