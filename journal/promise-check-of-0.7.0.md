@@ -9,7 +9,7 @@ Every node is its own process. Four live taps of uneven load send 8,000 packets 
 what `admin`, `status` and a reader's `report` answered, and when each file appeared. Records are held against the generator's truth and a fault-free run of the same build,
 and reports against the records. Each node has a network namespace. Runs named `h-` are those of the earlier checks, with 14 taps and, but for one, less traffic. The checker is not in this repository.
 
-Up to 15 runs shared three cores, with a steal time of 0.1 cores on average. Disks were in memory, but for one run of mix, so **slow syncs and unsynced writes were not tested**.
+Often a dozen runs or more shared three cores, with a steal time of 0.1 cores on average. Disks were in memory, but for one run of mix, so **slow syncs and unsynced writes were not tested**.
 Lateness is not judged in runs that take away the sink, the only voter, all nodes or both copies. After `abandon`, missing packets and sums are not judged.
 
 ## Results
