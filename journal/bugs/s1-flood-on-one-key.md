@@ -25,7 +25,8 @@ Asking only four was not enough: ten other passes over the 64 remained, for expi
 the flood still put commits 32 s behind. One pass is left on a swamped key, to find the longest silent. Displacing the oldest
 instead would let the key stop being full while that one's retry could still come, unmarked.
 
-## What remains
+## What remained
+This has [since been replaced](../flood-on-one-key.md).
 Each such packet is still a record, as in a flood on many keys, but all on one thread. Enough of them will fill it.
 
 ## Cost
