@@ -136,11 +136,16 @@ impl Analysis {
     /// Writes records and summaries to a directory or S3 address that holds none yet.
     /// It blocks, so it must not be called on an async runtime's thread.
     pub fn export(self, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
-        self.export_to(Destination::claim(address)?, labels)
+        self.export_to(|| Destination::claim(address), labels)
     }
 
-    pub fn export_to(self, destination: Destination, labels: Labels) -> anyhow::Result<Outcome> {
+    /// As [`export`](Self::export). It asks for the `destination` only once the settings have proved sound.
+    pub fn export_to(
+        self,
+        destination: impl FnOnce() -> anyhow::Result<Destination>,
+        labels: Labels,
+    ) -> anyhow::Result<Outcome> {
         let budget = Budget::divide(self.settings, &self.taps)?;
-        exported::run(self, &budget, destination, labels)
+        exported::run(self, &budget, destination()?, labels)
     }
 }

@@ -68,9 +68,10 @@ pub fn open(arguments: &[impl AsRef<OsStr>], options: Options) -> anyhow::Result
     open_until(arguments, options, Arc::default())
 }
 
-/// Whether any of the arguments names a pipe.
-pub fn has_pipe(arguments: &[impl AsRef<OsStr>]) -> bool {
-    arguments.iter().any(|argument| is_pipe(arguments::split_name(argument.as_ref()).1).unwrap_or(false))
+/// Whether any of the arguments names a pipe. It reads none, and fails for arguments that [`open_until`] would refuse at once.
+pub fn has_pipe(arguments: &[impl AsRef<OsStr>]) -> anyhow::Result<bool> {
+    let lists = arguments::expand(arguments)?;
+    Ok(lists.iter().flat_map(|list| &list.files).any(|path| is_pipe(path).unwrap_or(false)))
 }
 
 /// Setting `stop` ends each pipe with a fault, after all that has been read from it.

@@ -71,7 +71,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let max_skew = Duration::from_micros(settings.rules.max_skew_us);
     let stop_pipes = Arc::<AtomicBool>::default();
     let mut destination = None;
-    if crosstap_inputs::has_pipe(&args.files) {
+    if crosstap_inputs::has_pipe(&args.files)? {
         // A pipe cannot be read again, so a sink that will be refused must be refused first.
         destination = args.out.as_deref().map(Destination::claim).transpose()?;
         process::set_on_signal(&stop_pipes)?;
@@ -91,7 +91,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         analysis.stop_flag().fetch_or(stop_pipes.load(Ordering::SeqCst), Ordering::SeqCst);
     }
     let outcome = if let Some(address) = &args.out {
-        analysis.export_to(destination.map_or_else(|| Destination::claim(address), Ok)?, labels)?
+        analysis.export_to(|| destination.map_or_else(|| Destination::claim(address), Ok), labels)?
     } else {
         let mut printer = RecordPrinter::new(BufWriter::with_capacity(1 << 16, stdout()), args.format)?;
         printer.fit(output::screen_width());
