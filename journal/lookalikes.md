@@ -20,8 +20,23 @@ gate on the lab captures. On new captures of Linux TCP the gate failed: real ret
 
 Listening to every sighting in layers that is no copy gave only 187, since that verdict is what is wrong there.
 
-Two later runs and one that had been kept unread give [the manual's figures](../docs/accuracy.md). No rule was changed for them, and four cells fail there.
+Two later runs and one that had been kept unread give [the manual's figures](../docs/accuracy.md). No rule had been changed for them, and four cells failed there.
 By itself the unread run also fails in the spurious retransmissions (17 to 19) and close RTTs of sprayed layers, where marked records count as not close.
+
+## Originals at a trailing sprayed tap
+
+One connection of those runs was then traced, since it lost 175,467 bytes under spraying. The tap with the earlier clock showed a long run of retransmissions,
+which filled holes and stayed unclassified. The other tap then showed their originals, in order, and five in a row made the score say series. Now such a repeat
+scores 1, not 4, and nothing if its vantage skipped bytes. That holds at a sprayed vantage that trails, under a further condition:
+
+| Condition | Error in `bytes`: those runs, sprayed (0.6.0: 398,200; before: 587,786) | Gate, seed 7101 |
+|---|--:|---|
+| none | 342,598 | fails: `bytes` in six kinds of generated traffic |
+| the score is below -2 | 389,481 | fails in six |
+| the score is -8 or less, and the packet is not another vantage's latest | 394,799 | fails in two |
+| **four segments are unclassified or were retransmitted into holes** | 410,871 | passes, with every cell unchanged |
+
+A run that comes so soon that it passes for reordering can still make sprayed taps seem in series. The rule adds 8 lines.
 
 ## Memory
 

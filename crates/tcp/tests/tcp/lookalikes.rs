@@ -84,3 +84,16 @@ fn behind_two_sprayed_layers_a_dsack_reports_what_another_tap_first_showed() {
     let c2s = record(&[first_layer, second_layer].concat()).c2s;
     assert_eq!((c2s.retransmissions, c2s.spurious_retransmissions), (Some(1), Some(1)));
 }
+
+#[test]
+fn originals_at_a_trailing_sprayed_tap_prove_no_series() {
+    // Tap C's clock is 200 ms ahead, so it shows originals after tap A has shown their retransmissions.
+    for taps in [&[A, C][..], &[A, C, D]] {
+        let tap = |index: u32| taps[index as usize % taps.len()];
+        let originals = (0..120).map(|index| data(50.0 + f64::from(index) / 10.0, index).at(tap(index)));
+        let again = (60..120).map(|index| data(110.0 + f64::from(index) / 10.0, index));
+        let sent = after_handshake(originals.chain(again).chain([ack(115.0, 120)]));
+        let c2s = record(&shifted(&sent, C, 200.0)).c2s;
+        assert_eq!((c2s.packets, c2s.bytes), (182, 18_000), "{taps:?}");
+    }
+}

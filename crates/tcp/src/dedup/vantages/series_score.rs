@@ -24,6 +24,8 @@ const MISSED_SYN: i8 = 2;
 const PROOF: i8 = 24;
 /// The score's floor, so that a few matches can still overturn a long run in parallel.
 const LEAST: i8 = -16;
+/// So many retransmissions make a run: taken for matches, their originals would lift the score from its floor to zero.
+const LEAST_RUN: u32 = (-LEAST / MATCH) as u32;
 
 /// Above zero, the vantages are treated as in series.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -172,6 +174,14 @@ impl Vantages {
         is_joining_packet || (match_score == MATCH && carries_on && self.active().any(has_just_shown))
     }
 
+    /// Whether a sprayed vantage trails, and may yet show the originals of a run of retransmissions that the others have
+    /// shown. Those originals repeat bytes in order, as copies would.
+    fn awaits_originals(&self, own: &Vantage, sender: &HalfConnection) -> bool {
+        let counters = sender.stream.counters();
+        let unmatched = counters.unclassified.saturating_add(counters.retransmissions_into_holes());
+        sender.has(SeenFlags::SPRAYED) && own.lag > 0 && !self.in_series() && unmatched >= LEAST_RUN
+    }
+
     /// How much a sighting looks like the copy of one at another vantage, from 0 to [`MATCH`].
     fn match_score(&self, sighting: &PlacedSighting, sender: &HalfConnection) -> i8 {
         let PlacedSighting { segment, at, fingerprint, coverage, in_order_on_vantage, joins, .. } = *sighting;
@@ -211,15 +221,13 @@ impl Vantages {
                             && others().all(|(_, vantage)| vantage.missed > 0)
                     }
                 };
-            return if coverage.repeated > 0
-                && follows
-                && !retransmitted_later
-                && !maybe_original
-                && !has_moved
-            {
-                MATCH
-            } else {
-                0
+            let is_match =
+                coverage.repeated > 0 && follows && !retransmitted_later && !maybe_original && !has_moved;
+            return match is_match {
+                // Only a vantage that goes on to skip nothing has come into series.
+                true if self.awaits_originals(own, sender) => (segment.seq() == own.stream.next).into(),
+                true => MATCH,
+                false => 0,
             };
         }
         let advances = Ack::of(segment, own.highest_ack()) == Ack::Advances;
