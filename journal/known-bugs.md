@@ -12,7 +12,8 @@ Worst first.
 | A sink that is swapped for a copy under all nodes, without `move-sink`, is accepted. A restored `founding-ticket` founds again if the sink shows no marks. An old sink that no node could write to still vouches for an only voter's old disk | [the sink](stated-sink.md) |
 | Loss behind a proxy that raises the TTL is booked between the taps if only one direction passes both, or in a short connection whose taps' clocks are 120 ms apart | [TTLs](changing-ttls.md) |
 | A handover after loss or reordering can count as retransmissions. A sampled mirror adds about one to ten uploads. Sprayed layers stay unmarked if no tap lacks 6 kB | [TTLs](changing-ttls.md) |
-| The accuracy gate against 0.6.0 fails 4 of 180 cells on new captures, three of them under spraying. One sprayed connection without IP IDs or timestamps, at taps 250 ms apart, makes most of the error in `bytes` | [accuracy](../docs/accuracy.md#against-the-last-release) |
+| Retransmissions so early that they pass for reordering can make sprayed taps with offset clocks seem in series. A scripted case counts 15,400 of 18,000 bytes, unmarked | [lookalikes](lookalikes.md) |
+| The accuracy gate against 0.6.0 fails 3 of 180 cells on new captures: the error in `bytes` grows by 13% on the unaltered ones, and more records are `ambiguous` under spraying | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A live tap's clock error that is longer than `idle-timeout` marks nothing. Nor does one that begins and ends while taps in series never pause | [clocks](connections-that-contradict-clocks.md) |
 | Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
 | A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
@@ -32,6 +33,7 @@ No test shows these.
 |---|---|
 | A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
+| In one overloaded run, reports were 4 packets short of the records. Not traced | [promises](promise-check-of-0.7.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
 | `resume-after-eviction` has three times had a failover of 4.6 to 4.8 s, where 4 s are allowed, each time on a machine with several times more work than cores | [fault test](fault-test-results.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
