@@ -85,3 +85,18 @@ and every capture file is read once more for its drop counts.
 
 The wire, records, summaries, shard deltas and the Raft log are of version 3, and slices and spools of version 2. Older stored ones are read.
 Nodes and agents of two releases cannot run together, and there is no way back.
+
+## In 0.7.0
+
+`crosstap bench` with its defaults, three times alternately on an otherwise idle AMD EPYC of 32 cores. The second column includes open connections and the traffic metrics' summaries.
+
+| | 0.6.0 | 0.7.0 |
+|---|---|---|
+| M packets per CPU-second | 3.60, 4.23, 4.50 | 3.83, 4.24, 4.31 |
+| the nodes' ns a packet | 150, 136, 127 | 157, 142, 139 |
+| commit bytes a packet | 1.52 | 1.66 |
+| bytes a connection, in tables | 239 | 258 |
+| the same, resident | 436, 445, 438 | 448, 455, 445 |
+
+The total is within the noise, but the nodes took 4 to 9% longer in each pair. No change was measured alone.
+The crates' `src` folders gained about 12,400 lines and lost 6,600, tests in them included. `inputs` lost 1,400 net, and `tcp` gained 1,100, where the aim was none.

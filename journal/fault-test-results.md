@@ -422,3 +422,24 @@ All 94 scenarios passed in one run at ab95dbe4, 32 side by side, with little els
 
 Of the 81 scripts that first showed the bugs of 0209a84, 75 passed at 1c4263fa, on a busy machine. One is the open bug of forged tunnels, and three failed in their set-up, two of them as on 0.5.0.
 The script of L5 ran out of time with files still in the outbox, and passed on dcffecae with less load. That of H15 showed [a slower failover](bugs/h15-many-shards.md#again-in-060).
+
+## For 0.7.0
+
+| Build | Machine | Passed | Failed, each by `Failover`, which allows 4 s |
+|---|---|---|---|
+| Before the checks were narrowed | 12 side by side on six cores, at a load of 60 to 120 on 32 | 94 of 95 | `resume-after-eviction`, 4.6 s |
+| 9a2e4db0 | 36 side by side on 32 cores, of which the host stole a quarter | 93 of 95 | `resume-after-eviction`, 4.7 s; `evict-and-kill`, 4.6 s |
+
+In `evict-and-kill` the node was fenced after about 1.5 s, so loading and the first commit took the rest. To see whether that is new, both scenarios ran three times with both
+releases side by side, beside CI. The seconds without an answer after the first kill:
+
+| | 0.6.0 | 9a2e4db0 |
+|---|---|---|
+| `evict-and-kill` | 3.8, 3.5, 2.9 | 3.9, 3.8, 2.9 |
+| `resume-after-eviction` | 3.8, **4.2**, 3.9 | **4.4**, **4.3**, 3.8 |
+
+So both releases are at the limit when memory is short, and this one may be a little slower. The cause is not traced, and the failures stand.
+
+All of 10,000 new simulator seeds from 9,300,000 pass at 9a2e4db0, as did 10,000 from 9,100,000 at 3687a0c6. Three that failed earlier [are fixed](bugs/abandoned-shard-blames-a-recording.md).
+Of the 81 scripts that first showed the bugs of 0209a84, 79 passed on the first build above. The other two need a new explicit step, and pass as copies with it: `--complete` in
+`ack_sticks_after_loss.py`, and `--force-vote` in `cannot-change-the-only-voters-address.sh`.

@@ -17,6 +17,7 @@ Worst first.
 | A live tap's clock error that is longer than `idle-timeout` marks nothing. Nor does one that begins and ends while taps in series never pause | [clocks](connections-that-contradict-clocks.md) |
 | Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
 | A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
+| When memory is short, a failover can take 4.2 to 4.7 s on a busy machine, where 4 s are promised. `resume-after-eviction` and `evict-and-kill` then fail. 0.6.0 is at the limit too | [fault test](fault-test-results.md#for-070) |
 | Drop counts are lost without a mark if the sink is away for over an hour and the leader changes | [summaries](figures-in-summaries.md) |
 | After a tap's gap of tens of seconds, its rows stay short of whole for long, and the alerts for handshakes, RTT and asymmetry are silent there. Not traced | [alerts](traffic-alerts.md) |
 | A real connection of over 100,000 packets a second that passes a bound counts as a flood. A storm of repeats in an old connection does not for a long time | [floods](flood-on-one-key.md) |
@@ -35,7 +36,6 @@ No test shows these.
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | In one overloaded run, reports were 4 packets short of the records. Not traced | [promises](promise-check-of-0.7.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
-| `resume-after-eviction` has three times had a failover of 4.6 to 4.8 s, where 4 s are allowed, each time on a machine with several times more work than cores | [fault test](fault-test-results.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
 
 ## Limits that are not counted as bugs
