@@ -15,7 +15,7 @@ The first touch of memory was a fifth of it, over all threads. So bytes count as
 ## The two ways
 *Rows* is the general way: an entry in the compact table, a record of 65 columns, and a booking. *Columns* has two halves.
 
-- **The log** (`conntrack/src/brief`). A handshake that is over within its step is appended to a block, which has a column of keys and one
+- **The log** (`conntrack/src/table/brief`). A handshake that is over within its step is appended to a block, which has a column of keys and one
   of states. A single SYN takes 24 B there and in a delta. Nothing is removed from the log's index: a place is free once its block is gone.
   Another packet, an eviction, an early export or a new timeout first moves the connection into the table, so no rule is written twice.
 - **Batches** (`export/src/batches.rs`). Every half-open connection closes as a narrow row, also a refused or retried one. The exporter

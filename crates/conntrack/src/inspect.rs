@@ -8,11 +8,12 @@ use crosstap_packet::FlowKey;
 use crosstap_record::{Ending, Record};
 use crosstap_tcp::Connection;
 
+use crate::Tracker;
 use crate::cpu::prefetch;
-use crate::state::TrackerState;
 use crate::table::Store;
 use crate::table::entry::{Compact, Entry, Full, Tracked, flow_key};
-use crate::{Tracker, brief};
+use crate::track::brief;
+use crate::track::state::TrackerState;
 
 /// One call tests so many keys at most.
 const KEYS_PER_PART: usize = 4096;

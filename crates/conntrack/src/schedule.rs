@@ -10,7 +10,7 @@ use crosstap_tcp::{MAX_BACK_OFF_US, MAX_RETRY_SILENCE_US, Rules};
 use serde::{Deserialize, Serialize};
 
 use crate::Tracker;
-use crate::state::Emit;
+use crate::track::state::Emit;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {

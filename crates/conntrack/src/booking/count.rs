@@ -10,8 +10,8 @@ use crosstap_tcp::Connection;
 
 use super::MINUTE_US;
 use super::baseline::Baseline;
-use crate::state::Emit;
 use crate::table::entry::{Counted, Tracked};
+use crate::track::state::Emit;
 
 /// Only a connection from version 1's state is older than this when it is counted. It counts in the present, or
 /// every commit after the upgrade would write into days of minutes.

@@ -6,7 +6,7 @@ use crosstap_record::{
 };
 use crosstap_tcp::{BookedDirection, Connection, Rules};
 
-use crate::state::Emit;
+use crate::track::state::Emit;
 
 /// What a connection has booked for its links in one period. It is large, so it is filled in place.
 #[derive(Default)]

@@ -10,7 +10,6 @@
 //! A connection that is booked up to date keeps no baseline, since its state gives one. A compact entry has no
 //! room for one, so it is counted with its first traffic, and from then on books every packet at once.
 
-mod arena;
 mod baseline;
 mod count;
 mod links;
@@ -23,11 +22,11 @@ use crosstap_record::{Booking, PartialReason, PartialScope, Record};
 use crosstap_tcp::Connection;
 use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US, MILLISECOND, SECOND};
 
-pub(crate) use self::arena::{Arena, Place};
 pub(crate) use self::baseline::Baseline;
 use self::links::Links;
-use crate::state::{Emit, TrackerState};
+use crate::table::arena::{Arena, Place};
 use crate::table::entry::{Counted, Entry, Tracked, flow_key, only_reason};
+use crate::track::state::{Emit, TrackerState};
 
 pub(crate) const MINUTE_US: u64 = 60 * SECOND;
 const _: () = assert!(MINUTE_US.is_multiple_of(BOOKING_PERIOD_US));

@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 
 use super::MINUTE_US;
 use crate::cpu::prefetch;
-use crate::state::{Emit, TrackerState};
 use crate::table::entry::{Compact, Counted, Full, Tracked};
 use crate::table::{Store, Stored, in_table};
+use crate::track::state::{Emit, TrackerState};
 
 impl<const N: usize> Store<N> {
     /// Runs the sweeps of the lines after `state.horizon_us`, up to `horizon_us`.

@@ -6,8 +6,8 @@ use crosstap_packet::FlowKey;
 use crosstap_record::{PartialReason, PartialReasons, PartialScope, Record};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
 
-use crate::booking::Place;
 use crate::cpu::prefetch_bytes;
+use crate::table::arena::Place;
 
 /// The most connections that can be open on one key at once.
 pub(crate) const MAX_SIBLINGS: usize = 64;

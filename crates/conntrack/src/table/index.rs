@@ -6,7 +6,7 @@
 use wide::u8x16;
 
 use crate::cpu::{prefetch, set_bits};
-use crate::hash::scale;
+use crate::table::hash::scale;
 
 const WAYS: usize = 12;
 /// Mean entries per bucket at which a part grows, and at which it shrinks.
@@ -281,7 +281,7 @@ fn buckets_for(entries: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::hash::mix;
+    use crate::table::hash::mix;
 
     /// Gives runs of `.0` consecutive slots the same hash.
     struct Shared(u32);

@@ -1,6 +1,11 @@
 //! The connections of one IP version: two tables behind one index.
 
+pub(crate) mod arena;
+pub(crate) mod brief;
+pub(crate) mod dormant;
 pub(crate) mod entry;
+pub(crate) mod filter;
+pub(crate) mod hash;
 pub(crate) mod index;
 pub(crate) mod paged;
 
@@ -8,14 +13,14 @@ use crosstap_packet::prefetch_far;
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::Rules;
 
-use crate::brief::BriefLog;
-use crate::closer::Closer;
 use crate::cpu::{prefetch, same_key};
-use crate::hash::KeyHasher;
-use crate::state::{CloseCause, Emit, TrackerState};
+use crate::table::brief::BriefLog;
 use crate::table::entry::{Compact, Entry, Full, Tracked, only_reason};
+use crate::table::hash::KeyHasher;
 use crate::table::index::{Hashes, Index};
 use crate::table::paged::{Due, Table};
+use crate::track::closer::Closer;
+use crate::track::state::{CloseCause, Emit, TrackerState};
 
 /// The open connections of one IP version. `N` is the key's length in bytes: 12 or 36.
 ///

@@ -1,0 +1,274 @@
+//! Stores what a step has changed in a connection, in place of the whole connection.
+//!
+//! A *patch* is the difference between a connection's state before and after a step or a booking. It is worked out at once,
+//! while the connection is in the cache, so no old state is kept. It names the connection by the *serial* of its
+//! last whole entry: each delta numbers its full entries, going on from the delta before.
+//!
+//! Patches need that whole entry, which a cluster deletes after an idle timeout. So they come in *rounds* that are a
+//! little shorter, and at the end of each the patched connections are stored whole again.
+//!
+//! | part | content |
+//! |---|---|
+//! | serial | in three bytes, how far it lies before the first of the patch's own delta |
+//! | length | of the rest |
+//! | state | its change |
+//! | reasons and baseline | if either has changed |
+
+use std::num::NonZeroU32;
+
+use crosstap_tcp::FlatState;
+
+use super::coding::{put, put_with_length, take, take_with_length};
+use crate::Tracker;
+use crate::table::arena::Place;
+use crate::table::entry::EarlyReasons;
+use crate::table::{Store, is_compact};
+use crate::track::merge::LookUp;
+use crate::track::state::TrackerState;
+
+const DISTANCE_BYTES: usize = 3;
+/// With more steps between two deltas, a patch for each costs more than one whole entry.
+const MOST_STEPS: u32 = 2;
+
+#[derive(Default)]
+pub(crate) struct Patches {
+    /// The end of the round. Zero from then until the next delta, and unless deltas are kept.
+    until_us: u64,
+    /// How far this tracker's rounds are shifted, in 65,536ths of one.
+    phase: u16,
+    /// The first serial of the delta that began the round.
+    round_serial: u32,
+    /// That of the next whole entry. It wraps, and an entry that gets zero takes no patches.
+    next_serial: u32,
+    /// The steps since the last delta, and between it and the one before.
+    steps: [u32; 2],
+    /// The patches since the last delta.
+    log: Vec<u8>,
+    /// What they took in the last delta that had any.
+    expected_bytes: usize,
+    /// Working memory. While a delta is written, `before` is what its entries are measured from.
+    pub(super) before: FlatState,
+    pub(super) after: FlatState,
+}
+
+/// What a connection had before a step, beside its flat state.
+#[derive(Clone, Copy)]
+struct Unpatched {
+    slot: u32,
+    serial: NonZeroU32,
+    reasons: EarlyReasons,
+    exposed_since_us: u64,
+    baseline: Option<Place>,
+}
+
+impl Tracker {
+    /// Shards with different numbers store their connections whole at different times, so that commits are of even size.
+    pub fn stagger_deltas(&mut self, shard: u16) {
+        /// Multiples of the golden ratio are spread evenly, however many are taken.
+        const GOLDEN: u16 = 40_503;
+        self.state.patches.phase = shard.wrapping_mul(GOLDEN);
+    }
+
+    /// Ends the round: the next delta stores every patched connection whole.
+    pub(crate) fn end_patches(&mut self) {
+        (self.state.patches.until_us, self.state.patches.log) = (0, Vec::new());
+        self.v4.tables.full.end_patches();
+        self.v6.tables.full.end_patches();
+    }
+}
+
+impl<const N: usize> Store<N> {
+    /// Runs `change`, which changes the connections on `key`, and writes a patch for one of them if it can.
+    /// Whatever else has changed is stored whole.
+    #[inline(always)]
+    pub fn with_patch(
+        &mut self,
+        key: &[u8; N],
+        look_up: LookUp,
+        state: &mut TrackerState,
+        change: impl FnOnce(&mut Self, &mut TrackerState),
+    ) {
+        let mut highest = None;
+        if state.patches.are_written(state.clock_us) {
+            self.find_hinted(key, look_up.hash, look_up.hint, |slot| highest = highest.max(Some(slot)));
+        }
+        self.with_patch_of(highest, state, change);
+    }
+
+    /// The same for the connection in `slot`.
+    #[inline(always)]
+    pub fn with_patch_of(
+        &mut self,
+        slot: Option<u32>,
+        state: &mut TrackerState,
+        change: impl FnOnce(&mut Self, &mut TrackerState),
+    ) {
+        let slot = slot.filter(|&slot| !is_compact(slot) && state.patches.are_written(state.clock_us));
+        let unpatched = slot.and_then(|slot| self.begin_patch(slot, state));
+        change(self, state);
+        if let Some(unpatched) = unpatched {
+            self.end_patch(unpatched, state);
+        }
+    }
+
+    #[inline(never)]
+    fn begin_patch(&self, slot: u32, state: &mut TrackerState) -> Option<Unpatched> {
+        let entry = self.tables.full.get(slot);
+        let (conn, serial) = (&entry.conn, entry.conn.serial?);
+        let Patches { until_us, round_serial, next_serial, .. } = state.patches;
+        let distance = state.patches.distance(serial);
+        // An older whole entry is no older than the last packet, unless an earlier patch has passed this test.
+        let is_kept = distance <= next_serial.wrapping_sub(round_serial)
+            || state.deadline_us(conn.connection.last_seen_us()) >= until_us;
+        (is_kept && distance >> (8 * DISTANCE_BYTES) == 0 && !self.tables.full.is_changed(slot)).then(|| {
+            conn.connection.flatten(&mut state.patches.before);
+            let (reasons, exposed_since_us, baseline) = (entry.reasons, conn.exposed_since_us, conn.baseline);
+            Unpatched { slot, serial, reasons, exposed_since_us, baseline }
+        })
+    }
+
+    #[inline(never)]
+    fn end_patch(&mut self, old: Unpatched, state: &mut TrackerState) {
+        let Some(entry) = self.tables.full.try_get(old.slot) else { return };
+        let conn = &entry.conn;
+        if (conn.serial, conn.exposed_since_us) != (Some(old.serial), old.exposed_since_us) {
+            return;
+        }
+        let distance = state.patches.distance(old.serial);
+        let Patches { log, expected_bytes, before, after, .. } = &mut state.patches;
+        if log.is_empty() {
+            log.reserve_exact(*expected_bytes + *expected_bytes / 8);
+        }
+        conn.connection.flatten(after);
+        log.extend_from_slice(&distance.to_le_bytes()[..DISTANCE_BYTES]);
+        put_with_length(log, |out| {
+            after.put_change(before, out);
+            if (entry.reasons, conn.baseline) != (old.reasons, old.baseline) {
+                out.push(entry.reasons.0);
+                out.extend_from_slice(
+                    conn.baseline.and_then(|place| state.baselines.get(place)).unwrap_or_default(),
+                );
+            }
+        });
+        self.tables.full.mark_patched(old.slot);
+    }
+}
+
+impl Patches {
+    #[inline]
+    fn distance(&self, serial: NonZeroU32) -> u32 {
+        self.next_serial.wrapping_sub(serial.get())
+    }
+
+    pub fn begin_step(&mut self) {
+        self.steps[0] = self.steps[0].saturating_add(1);
+    }
+
+    pub fn log_bytes(&self) -> usize {
+        self.log.len()
+    }
+
+    /// Whether a change up to `clock_us` is written as a patch.
+    #[inline]
+    fn are_written(&self, clock_us: u64) -> bool {
+        clock_us < self.until_us && self.steps[0].max(self.steps[1]) <= MOST_STEPS
+    }
+
+    /// Whether there is a round that is over by `horizon_us`.
+    #[inline]
+    pub fn end_by(&self, horizon_us: u64) -> bool {
+        (1..=horizon_us).contains(&self.until_us)
+    }
+
+    /// Writes the patches of a delta at `horizon_us`, before its entries.
+    pub(super) fn put(&mut self, horizon_us: u64, idle_timeout_us: u64, out: &mut Vec<u8>) {
+        self.steps = [0, self.steps[0]];
+        self.before.set_typical(horizon_us);
+        if self.until_us == 0 {
+            // A connection that was last seen up to a ninth of the timeout before a round can have patches all through it.
+            let round_us = (idle_timeout_us - idle_timeout_us / 9).max(1);
+            let shifted_us = horizon_us.wrapping_add((round_us >> u16::BITS) * u64::from(self.phase));
+            self.round_serial = self.next_serial;
+            self.until_us = horizon_us.saturating_add(round_us - shifted_us % round_us);
+        }
+        let log = std::mem::take(&mut self.log);
+        if !log.is_empty() {
+            self.expected_bytes = log.len();
+        }
+        put(out, [self.until_us, self.round_serial.into(), self.next_serial.into(), log.len() as u64]);
+        out.extend_from_slice(&log);
+    }
+
+    /// The serial of the next full entry in a delta.
+    #[inline]
+    pub(super) fn take_serial(&mut self) -> Option<NonZeroU32> {
+        let serial = NonZeroU32::new(self.next_serial);
+        self.next_serial = self.next_serial.wrapping_add(1);
+        serial
+    }
+}
+
+/// What [`Patches::put`] wrote.
+#[derive(Clone, Copy)]
+pub(super) struct StoredPatches<'a> {
+    until_us: u64,
+    round_serial: u32,
+    first_serial: u32,
+    log: &'a [u8],
+}
+
+impl<'a> StoredPatches<'a> {
+    pub fn take(input: &mut &'a [u8]) -> Option<Self> {
+        let [until_us, round_serial, first_serial, len] = take(input)?;
+        let log = input.split_off(..usize::try_from(len).ok()?)?;
+        Some(StoredPatches {
+            until_us,
+            round_serial: round_serial.try_into().ok()?,
+            first_serial: first_serial.try_into().ok()?,
+            log,
+        })
+    }
+
+    /// The state in which the tracker numbered this delta's entries.
+    pub fn numbering(&self) -> Patches {
+        Patches {
+            until_us: self.until_us,
+            round_serial: self.round_serial,
+            next_serial: self.first_serial,
+            ..Patches::default()
+        }
+    }
+}
+
+/// A serial, and the rest of a patch.
+pub(super) type Patch<'a> = (u32, &'a [u8]);
+
+/// The patches that a restore needs: by serial, and then oldest first.
+pub(super) struct SortedPatches<'a>(Vec<Patch<'a>>);
+
+impl<'a> SortedPatches<'a> {
+    /// `deltas` are oldest first.
+    pub fn of(deltas: &[StoredPatches<'a>]) -> Option<Self> {
+        let until_us = deltas.last().map(|newest| newest.until_us);
+        let mut all = Vec::new();
+        for &StoredPatches { first_serial, mut log, .. } in
+            deltas.iter().filter(|of| Some(of.until_us) == until_us)
+        {
+            while !log.is_empty() {
+                let mut distance = [0; 4];
+                distance[..DISTANCE_BYTES].copy_from_slice(log.split_off(..DISTANCE_BYTES)?);
+                all.push((
+                    first_serial.wrapping_sub(u32::from_le_bytes(distance)),
+                    take_with_length(&mut log)?,
+                ));
+            }
+        }
+        all.sort_by_key(|&(serial, _)| serial);
+        Some(SortedPatches(all))
+    }
+
+    pub fn of_entry(&self, serial: NonZeroU32) -> &[Patch<'a>] {
+        let rest = &self.0[self.0.partition_point(|&(other, _)| other < serial.get())..];
+        &rest[..rest.iter().take_while(|&&(other, _)| other == serial.get()).count()]
+    }
+}

@@ -1,0 +1,296 @@
+//! Rebuilds a tracker from its deltas.
+//!
+//! It reads the newest delta first, so it decodes each connection once and never holds one that is gone.
+
+use std::collections::BTreeSet;
+
+use crosstap_tcp::{HalfOpen, STATE_VERSION};
+
+use super::coding::{Coded, CodedEntry, Source, take, take_key};
+use super::dormant::GoneDormant;
+use super::filter::load_filter;
+use super::patches::{Patches, SortedPatches, StoredPatches};
+use super::{VERSION, outlives_delta};
+use crate::Tracker;
+use crate::marks::outages::Outage;
+use crate::schedule::{Schedule, Timeouts};
+use crate::table::brief::BriefLog;
+use crate::table::entry::{Compact, Full};
+use crate::table::{Store, in_table};
+use crate::track::brief;
+use crate::track::state::TrackerState;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RestoreError {
+    #[error("a tracker delta has format version {0}, and this release reads only versions 1 to {VERSION}")]
+    UnknownVersion(u8),
+    #[error(
+        "a tracker delta has connection state of version {0}, and this release reads only versions 1 to {STATE_VERSION}"
+    )]
+    UnknownStateVersion(u8),
+    #[error("a tracker delta is damaged")]
+    Damaged,
+    #[error("the tracker deltas are not in the order in which they were taken")]
+    OutOfOrder,
+}
+
+impl Tracker {
+    /// Rebuilds a tracker from the deltas that are still needed, oldest first. Its own deltas continue
+    /// the series. It has no budget until it is given one.
+    pub fn restore(
+        rules: impl Into<Schedule>,
+        hash_key: [u8; 16],
+        deltas: &[&[u8]],
+    ) -> Result<Tracker, RestoreError> {
+        let mut tracker = Tracker::new(rules, hash_key);
+        tracker.keep_deltas();
+        let headers = deltas.iter().map(|delta| Header::read(delta)).collect::<Result<Vec<_>, _>>()?;
+        let Some(newest) = headers.last() else { return Ok(tracker) };
+        if !headers.is_sorted_by_key(|header| header.horizon_us) {
+            return Err(RestoreError::OutOfOrder);
+        }
+        let state = &mut tracker.state;
+        (state.horizon_us, state.clock_us, state.evicted) =
+            (newest.horizon_us, newest.clock_us, newest.evicted);
+        state.set_timeouts(Timeouts::at(state.timeouts.schedule().clone(), newest.horizon_us));
+        state.removals.stored_before_us = newest.clock_us;
+        state.outages.begin_round(newest.clock_us);
+
+        let overdue_before_us = state.silent_before_us(newest.horizon_us);
+        let mut gone =
+            (Gone::before(overdue_before_us), Gone::before(overdue_before_us), GoneDormant::new(state));
+        let patches: Vec<_> = headers.iter().filter_map(|header| header.patches).collect();
+        let patches = SortedPatches::of(&patches).ok_or(RestoreError::Damaged)?;
+        for (age, header) in headers.iter().rev().enumerate() {
+            tracker.load(header, age == 0, &patches, &mut gone).ok_or(RestoreError::Damaged)?;
+        }
+        tracker.v4.settle(gone.0.brief, &mut tracker.state);
+        tracker.v6.settle(gone.1.brief, &mut tracker.state);
+        tracker.settle_early();
+        Ok(tracker)
+    }
+
+    fn load<'a>(
+        &mut self,
+        header: &Header<'a>,
+        is_newest: bool,
+        patches: &SortedPatches,
+        gone: &mut (Gone<12>, Gone<36>, GoneDormant<'a>),
+    ) -> Option<()> {
+        let (input, state) = (&mut &*header.body, &mut self.state);
+        for _ in 0..take::<1>(input)?[0] {
+            let [tap, start_us, end_us] = take(input)?;
+            if is_newest {
+                state
+                    .outages
+                    .declare(Outage { tap: tap.try_into().ok(), start_us, end_us }, state.horizon_us);
+            }
+        }
+        for _ in 0..if header.version >= 4 { take::<1>(input)?[0] } else { 0 } {
+            let [start_us, end_us] = take(input)?;
+            if is_newest {
+                state.outages.tunnels.declare(start_us..end_us, state.horizon_us);
+            }
+        }
+        let lifetime_us = state.horizon_us..state.deadline_us(state.horizon_us);
+        let then = state.timeouts.schedule().at(header.horizon_us);
+        load_filter(&mut state.filter, input, lifetime_us, |until_us| {
+            state.timeouts.moved_deadline_us(until_us, then)
+        })?;
+        let numbering = header.patches.as_ref().map(StoredPatches::numbering);
+        let mut entries = Entries { header, patches, numbering };
+        self.v4.load(input, &mut entries, &mut gone.0, state)?;
+        self.v6.load(input, &mut entries, &mut gone.1, state)?;
+        if is_newest {
+            state.patches = entries.numbering.unwrap_or_default();
+        }
+        if header.version >= 2 {
+            gone.2.load(input, header.horizon_us, header.version, state)?;
+        }
+        if header.version >= 3 {
+            state.early.load(input, header.horizon_us, is_newest)?;
+        }
+        input.is_empty().then_some(())
+    }
+}
+
+struct Header<'a> {
+    version: u8,
+    state_version: u8,
+    horizon_us: u64,
+    clock_us: u64,
+    evicted: u64,
+    /// Earlier deltas' compact and full entries are void if they were last seen before these times.
+    voids_before_us: [u64; 2],
+    patches: Option<StoredPatches<'a>>,
+    body: &'a [u8],
+}
+
+impl Header<'_> {
+    fn read(mut input: &[u8]) -> Result<Header<'_>, RestoreError> {
+        let version = match *input.split_off_first().ok_or(RestoreError::Damaged)? {
+            known @ 1..=VERSION => known,
+            other => return Err(RestoreError::UnknownVersion(other)),
+        };
+        let state_version = match *input.split_off_first().ok_or(RestoreError::Damaged)? {
+            known @ 1..=STATE_VERSION => known,
+            other => return Err(RestoreError::UnknownStateVersion(other)),
+        };
+        let [horizon_us, clock_us, evicted, compact_us, full_us] =
+            take(&mut input).ok_or(RestoreError::Damaged)?;
+        let patches = (version >= 3).then(|| StoredPatches::take(&mut input).ok_or(RestoreError::Damaged));
+        Ok(Header {
+            version,
+            state_version,
+            horizon_us,
+            clock_us,
+            evicted,
+            voids_before_us: [compact_us, full_us],
+            patches: patches.transpose()?,
+            body: input,
+        })
+    }
+}
+
+/// How to read one delta's entries.
+struct Entries<'a> {
+    header: &'a Header<'a>,
+    patches: &'a SortedPatches<'a>,
+    /// Gives each full entry's serial in turn, unless the delta is too old to have any.
+    numbering: Option<Patches>,
+}
+
+/// The entries that the deltas read so far have made void in all earlier ones.
+struct Gone<const N: usize> {
+    /// For compact and full entries: those last seen before these times.
+    before_us: [u64; 2],
+    named: BTreeSet<([u8; N], u8)>,
+    /// By delta, the brief connections that are not void. They wait until the tables are whole.
+    brief: Vec<Vec<([u8; N], HalfOpen)>>,
+}
+
+impl<const N: usize> Gone<N> {
+    fn before(time_us: u64) -> Self {
+        Gone { before_us: [time_us; 2], named: BTreeSet::new(), brief: Vec::new() }
+    }
+}
+
+impl<const N: usize> Store<N> {
+    fn load(
+        &mut self,
+        input: &mut &[u8],
+        entries: &mut Entries,
+        gone: &mut Gone<N>,
+        state: &mut TrackerState,
+    ) -> Option<()> {
+        self.load_entries::<Compact>(input, entries, gone.before_us[0], &gone.named, state)?;
+        self.load_entries::<Full>(input, entries, gone.before_us[1], &gone.named, state)?;
+        if entries.header.version >= 3 {
+            let mut kept = Vec::new();
+            BriefLog::load(input, entries.header.state_version, |key, half_open| {
+                if half_open.last_seen_us() >= gone.before_us[0] && !gone.named.contains(&(*key, 0)) {
+                    kept.push((*key, half_open));
+                }
+            })?;
+            gone.brief.push(kept);
+        }
+        let [bytes] = take(input)?;
+        let mut named = input.split_off(..usize::try_from(bytes).ok()?)?;
+        while !named.is_empty() {
+            gone.named.insert((take_key(&mut named)?, *named.split_off_first()?));
+        }
+        gone.before_us = [0, 1].map(|form| gone.before_us[form].max(entries.header.voids_before_us[form]));
+        Some(())
+    }
+
+    fn load_entries<S: Coded>(
+        &mut self,
+        input: &mut &[u8],
+        entries: &mut Entries,
+        void_before_us: u64,
+        void: &BTreeSet<([u8; N], u8)>,
+        state: &mut TrackerState,
+    ) -> Option<()> {
+        /// Entries whose look-ups overlap.
+        const BATCH: u64 = 32;
+        let [mut left] = take(input)?;
+        let mut batch = Vec::new();
+        while left > 0 {
+            for _ in 0..left.min(BATCH) {
+                let coded = CodedEntry::<N>::take(input)?;
+                let hash = state.hasher.hash(&coded.key);
+                self.prefetch_index(hash);
+                let numbering = entries.numbering.as_mut().filter(|_| S::IS_NUMBERED);
+                batch.push((hash, coded, numbering.and_then(Patches::take_serial)));
+                left -= 1;
+            }
+            batch.iter().for_each(|&(hash, ..)| self.prefetch_keys(hash));
+            for (hash, coded, serial) in batch.drain(..) {
+                if self.holds(&coded.key, hash, coded.sibling_id())
+                    || void.contains(&(coded.key, coded.sibling_id()))
+                {
+                    continue;
+                }
+                let patches = serial.map_or(&[][..], |serial| entries.patches.of_entry(serial));
+                let (version, flat) = (entries.header.state_version, &mut state.patches.after);
+                let (mut entry, baseline) = coded.decode::<S>(Source {
+                    version,
+                    horizon_us: entries.header.horizon_us,
+                    serial,
+                    patches,
+                    flat,
+                })?;
+                if entry.conn.last_seen_us() >= void_before_us {
+                    state.outages.note_exposure(entry.conn.exposed_since_us());
+                    entry.conn.set_baseline(
+                        (!baseline.is_empty()).then(|| state.baselines.add(baseline, state.clock_us)),
+                    );
+                    let slot = self.insert(hash, entry, &state.hasher);
+                    if !patches.is_empty() {
+                        self.tables.full.mark_patched(slot);
+                    }
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Skips those that have moved into the tables since, and those that an earlier delta held too.
+    fn load_brief(&mut self, brief: &[([u8; N], HalfOpen)], state: &mut TrackerState) {
+        const LOOK_AHEAD: usize = 16;
+        for (at, (key, half_open)) in brief.iter().enumerate() {
+            if let Some(hash) = brief.get(at + LOOK_AHEAD).map(|(key, _)| state.hasher.hash(key)) {
+                self.prefetch_indexes(hash);
+            }
+            let hash = state.hasher.hash(key);
+            let mut is_known = self.brief.holds(key, hash);
+            self.find(key, hash, |_| is_known = true);
+            if !is_known {
+                state.outages.note_exposure(half_open.first_seen_us());
+                let is_brief = state.closes_unswept(half_open.first_seen_us(), half_open.last_seen_us());
+                if !(is_brief && self.brief.push(key, hash, *half_open, &state.hasher)) {
+                    self.insert(hash, brief::entry(key, *half_open), &state.hasher);
+                }
+            }
+        }
+        self.brief.seal();
+    }
+
+    fn holds(&self, key: &[u8; N], hash: u64, sibling_id: u8) -> bool {
+        let mut holds = false;
+        self.find(key, hash, |slot| {
+            holds |= in_table!(&self.tables, slot, |table| table.get(slot).sibling_id) == sibling_id
+        });
+        holds
+    }
+
+    /// Ends a restore. The loaded entries are in deltas already, so they do not count as changed.
+    fn settle(&mut self, brief: Vec<Vec<([u8; N], HalfOpen)>>, state: &mut TrackerState) {
+        for of_delta in brief.into_iter().rev() {
+            self.load_brief(&of_delta, state);
+        }
+        self.brief.mark_stored(state.horizon_us);
+        self.tables.compact.take_changed(|entry| outlives_delta(entry, state.horizon_us));
+        self.tables.full.take_changed(|entry| outlives_delta(entry, state.horizon_us));
+    }
+}

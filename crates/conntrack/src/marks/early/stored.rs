@@ -1,0 +1,166 @@
+//! The later pieces that are open, in memory and in deltas.
+//!
+//! A piece does not change with its connection. So a delta holds it when it is new, and again when that delta is no
+//! longer needed. A restore keeps those whose connections are still open.
+
+use std::collections::BTreeMap;
+
+use crosstap_packet::FlowKey;
+
+use super::EarlyExports;
+use super::piece::LaterPiece;
+use crate::Tracker;
+use crate::checkpoint::coding::{put_with_length, take_with_length};
+use crate::table::entry::{Entry, Tracked, allocated_bytes, flow_key};
+use crate::table::hash::KeyHasher;
+use crate::table::{Store, in_table};
+
+/// Tells a connection from any other, also from those that had its key and sibling id before.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Name {
+    key: FlowKey,
+    sibling_id: u8,
+    pub first_seen_us: u64,
+}
+
+impl Name {
+    pub fn of<const N: usize, S: Tracked>(entry: &Entry<N, S>) -> Name {
+        let (key, first_seen_us) = (flow_key(&entry.key), entry.conn.first_seen_us());
+        Name { key, sibling_id: entry.sibling_id, first_seen_us }
+    }
+
+    fn is_in<const N: usize>(&self, store: &Store<N>, key: &[u8; N], hasher: &KeyHasher) -> bool {
+        let mut is_open = false;
+        store.find(key, hasher.hash(key), |slot| {
+            is_open |= in_table!(&store.tables, slot, |table| Name::of(table.get(slot))) == *self
+        });
+        is_open
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LaterPieces {
+    by_name: BTreeMap<Name, Kept>,
+    bytes: usize,
+    /// Of those that no delta holds yet.
+    new_bytes: usize,
+}
+
+struct Kept {
+    /// Encoded, which takes a quarter of the room.
+    piece: Box<[u8]>,
+    /// The horizon of the delta that holds it.
+    stored_us: Option<u64>,
+}
+
+impl Kept {
+    /// The map's nodes may be half empty.
+    fn memory_bytes(&self) -> usize {
+        2 * size_of::<(Name, Kept)>() + allocated_bytes(self.piece.len())
+    }
+
+    fn decode(&self) -> Option<LaterPiece> {
+        postcard::from_bytes(&self.piece).ok()
+    }
+}
+
+impl LaterPieces {
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.by_name.is_empty()
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    pub fn get(&self, name: &Name) -> Option<LaterPiece> {
+        self.by_name.get(name)?.decode()
+    }
+
+    pub fn insert(&mut self, name: Name, piece: &LaterPiece) {
+        let piece = postcard::to_extend(piece, Vec::new()).expect("a piece has no unserialisable parts");
+        let kept = Kept { piece: piece.into(), stored_us: None };
+        self.new_bytes += kept.memory_bytes();
+        self.keep(name, kept);
+    }
+
+    #[inline(never)]
+    pub fn remove(&mut self, name: &Name) -> Option<LaterPiece> {
+        let kept = self.by_name.remove(name)?;
+        self.bytes -= kept.memory_bytes();
+        if self.by_name.is_empty() {
+            // An emptied map keeps its root.
+            self.by_name = BTreeMap::new();
+        }
+        kept.decode()
+    }
+
+    fn keep(&mut self, name: Name, kept: Kept) {
+        self.bytes += kept.memory_bytes();
+        self.bytes -= self.by_name.insert(name, kept).map_or(0, |old| old.memory_bytes());
+    }
+}
+
+impl EarlyExports {
+    pub fn delta_bytes_estimate(&self) -> usize {
+        self.pieces.new_bytes
+    }
+
+    /// Appends its part of the delta at `horizon_us`, which makes those before `needed_from_us` needless.
+    pub fn put(&mut self, needed_from_us: u64, horizon_us: u64, out: &mut Vec<u8>) {
+        let put_value = |out: &mut Vec<u8>, bytes: &[u8]| put_with_length(out, |out| out.extend(bytes));
+        let head = postcard::to_extend(&(self.before_us, &self.taps), Vec::new());
+        put_value(out, &head.expect("numbers can be serialised"));
+        self.pieces.new_bytes = 0;
+        put_with_length(out, |out| {
+            for (name, kept) in &mut self.pieces.by_name {
+                if kept.stored_us.is_none_or(|stored_us| stored_us < needed_from_us) {
+                    kept.stored_us = Some(horizon_us);
+                    put_value(out, name.key.as_bytes());
+                    out.push(name.sibling_id);
+                    out.extend(name.first_seen_us.to_le_bytes());
+                    put_value(out, &kept.piece);
+                }
+            }
+        });
+    }
+
+    /// Reads its part of the delta that was taken at `stored_us`, after those of all newer ones.
+    pub fn load(&mut self, input: &mut &[u8], stored_us: u64, is_newest: bool) -> Option<()> {
+        let head = postcard::from_bytes(take_with_length(input)?).ok()?;
+        if is_newest {
+            (self.before_us, self.taps) = head;
+        }
+        let pieces = &mut take_with_length(input)?;
+        while !pieces.is_empty() {
+            let key = flow_key(take_with_length(pieces).filter(|key| matches!(key.len(), 12 | 36))?);
+            let sibling_id = *pieces.split_off_first()?;
+            let first_seen_us = u64::from_le_bytes(pieces.split_off(..size_of::<u64>())?.try_into().ok()?);
+            let name = Name { key, sibling_id, first_seen_us };
+            let kept = Kept { piece: take_with_length(pieces)?.into(), stored_us: Some(stored_us) };
+            kept.decode()?;
+            if !self.pieces.by_name.contains_key(&name) {
+                self.pieces.keep(name, kept);
+            }
+        }
+        Some(())
+    }
+}
+
+impl Tracker {
+    /// Ends a restore, by dropping the pieces of connections that have closed.
+    pub(crate) fn settle_early(&mut self) {
+        let (pieces, hasher) = (&mut self.state.early.pieces, &self.state.hasher);
+        for (name, kept) in std::mem::take(pieces).by_name {
+            let is_open = match &name.key {
+                FlowKey::V4(key) => name.is_in(&self.v4, key, hasher),
+                FlowKey::V6(key) => name.is_in(&self.v6, key, hasher),
+            };
+            if is_open {
+                pieces.keep(name, kept);
+            }
+        }
+    }
+}

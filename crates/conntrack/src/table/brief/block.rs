@@ -1,0 +1,204 @@
+//! Some of one step's brief connections, as a column of keys and a column of states.
+//!
+//! | stored part | content |
+//! |---|---|
+//! | count | of those that are not gone |
+//! | base | of the single SYNs' times, or all ones if the states are whole |
+//! | keys | end to end |
+//! | states | the same |
+
+use crosstap_tcp::{HalfOpen, SingleSyn};
+
+use crate::checkpoint::coding::{put, take};
+use crate::cpu::{prefetch, set_bits};
+use crate::table::entry::allocated_bytes;
+
+/// The index names a row by one byte. With twice as many, the allocator wastes up to 5 B more for each.
+pub(super) const ROWS: usize = 128;
+const WHOLE: u64 = u64::MAX;
+
+pub(super) struct Block<const N: usize> {
+    keys: Vec<[u8; N]>,
+    states: States,
+    /// Includes those that have left, since the index has them for as long as the block is in the log.
+    pub rows: usize,
+    /// A bit for each row that has not left.
+    present: [u64; ROWS / 64],
+    /// None of those began before this, and none was last seen after the other.
+    pub earliest_us: u64,
+    pub latest_us: u64,
+    /// Whether no further delta need hold it.
+    pub is_stored: bool,
+}
+
+enum States {
+    Single { base_us: u64, syns: Vec<SingleSyn> },
+    Whole(Vec<HalfOpen>),
+}
+
+impl<const N: usize> Block<N> {
+    /// With a `base_us` it holds single SYNs.
+    pub fn new(base_us: Option<u64>) -> Block<N> {
+        Block {
+            keys: Vec::new(),
+            states: base_us
+                .map_or(States::Whole(Vec::new()), |base_us| States::Single { base_us, syns: Vec::new() }),
+            rows: 0,
+            present: [0; ROWS / 64],
+            earliest_us: u64::MAX,
+            latest_us: 0,
+            is_stored: false,
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.present.iter().map(|bits| bits.count_ones() as usize).sum()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let state_bytes = match &self.states {
+            States::Single { syns, .. } => syns.capacity() * size_of::<SingleSyn>(),
+            States::Whole(states) => states.capacity() * size_of::<HalfOpen>(),
+        };
+        allocated_bytes(self.keys.capacity() * N) + allocated_bytes(state_bytes)
+    }
+
+    #[inline]
+    pub fn has_room(&self) -> bool {
+        self.keys.len() < self.keys.capacity()
+    }
+
+    pub fn reserve(&mut self, rows: usize) {
+        self.keys.reserve_exact(rows);
+        match &mut self.states {
+            States::Single { syns, .. } => syns.reserve_exact(rows),
+            States::Whole(states) => states.reserve_exact(rows),
+        }
+    }
+
+    /// Frees the room that no row needs.
+    pub fn trim(&mut self) {
+        if self.len() == 0 {
+            *self = Block { rows: self.rows, is_stored: true, ..Block::new(None) };
+        }
+        self.keys.shrink_to_fit();
+        match &mut self.states {
+            States::Single { syns, .. } => syns.shrink_to_fit(),
+            States::Whole(states) => states.shrink_to_fit(),
+        }
+    }
+
+    /// `single` is there if the block holds such. Returns the new row.
+    #[inline(always)]
+    pub fn push(&mut self, key: &[u8; N], half_open: HalfOpen, single: Option<SingleSyn>) -> usize {
+        match &mut self.states {
+            States::Single { syns, .. } => syns.push(single.expect("it goes to a block of its form")),
+            States::Whole(states) => states.push(half_open),
+        }
+        let row = self.keys.len();
+        self.keys.push(*key);
+        self.rows += 1;
+        self.present[row / 64] |= 1 << (row % 64);
+        self.earliest_us = self.earliest_us.min(half_open.first_seen_us());
+        self.latest_us = self.latest_us.max(half_open.last_seen_us());
+        row
+    }
+
+    /// `None` if there is no such row, or it has left.
+    #[inline]
+    pub fn key(&self, row: usize) -> Option<&[u8; N]> {
+        self.keys.get(row).filter(|_| self.present[row / 64] >> (row % 64) & 1 == 1)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, row: usize) {
+        self.keys.get(row).into_iter().for_each(prefetch);
+        match &self.states {
+            States::Single { syns, .. } => syns.get(row).map_or((), prefetch),
+            States::Whole(states) => states.get(row).map_or((), prefetch),
+        }
+    }
+
+    #[inline]
+    pub fn remove(&mut self, row: usize) -> HalfOpen {
+        self.present[row / 64] &= !(1 << (row % 64));
+        self.state(row)
+    }
+
+    #[inline]
+    pub fn state(&self, row: usize) -> HalfOpen {
+        match &self.states {
+            States::Single { base_us, syns } => syns[row].half_open(*base_us),
+            States::Whole(states) => states[row],
+        }
+    }
+
+    /// The rows that have not left.
+    #[inline(always)]
+    pub fn each_row(&self, mut visit: impl FnMut(usize)) {
+        for (word, &bits) in self.present.iter().enumerate() {
+            set_bits(bits).for_each(|bit| visit(64 * word + bit));
+        }
+    }
+
+    /// Shows `leaves` each connection, and removes those for which it is true.
+    #[inline(always)]
+    pub fn drain(&mut self, mut leaves: impl FnMut(&[u8; N], HalfOpen) -> bool) {
+        let Block { keys, states, present, earliest_us, .. } = self;
+        *earliest_us = u64::MAX;
+        // Apart for the two forms, so that the compiler knows what a single SYN lacks.
+        macro_rules! drain {
+            (|$row:ident| $half_open:expr) => {
+                for (word, bits) in present.iter_mut().enumerate() {
+                    for bit in set_bits(std::mem::take(bits)) {
+                        let $row = 64 * word + bit;
+                        let half_open = $half_open;
+                        if !leaves(&keys[$row], half_open) {
+                            *bits |= 1 << bit;
+                            *earliest_us = half_open.first_seen_us().min(*earliest_us);
+                        }
+                    }
+                }
+            };
+        }
+        match states {
+            States::Single { base_us, syns } => drain!(|row| syns[row].half_open(*base_us)),
+            States::Whole(states) => drain!(|row| states[row]),
+        }
+    }
+
+    /// No less than [`put`](Self::put) appends, but for taps from 1,024 up.
+    pub fn stored_bytes(&self) -> usize {
+        let state_bytes = match self.states {
+            States::Single { .. } => size_of::<SingleSyn>(),
+            States::Whole(_) => 37,
+        };
+        16 + self.len() * (N + state_bytes)
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        let base_us = if let States::Single { base_us, .. } = self.states { base_us } else { WHOLE };
+        put(out, [self.len() as u64, base_us]);
+        self.each_row(|row| out.extend_from_slice(&self.keys[row]));
+        match &self.states {
+            States::Single { syns, .. } => self.each_row(|row| out.extend_from_slice(&syns[row].0)),
+            States::Whole(states) => self.each_row(|row| states[row].encode(out)),
+        }
+    }
+
+    /// Reads what [`put`](Self::put) wrote, with states of `version`.
+    pub fn load(input: &mut &[u8], version: u8, mut each: impl FnMut(&[u8; N], HalfOpen)) -> Option<()> {
+        let [count, base_us] = take(input)?;
+        let keys = input.split_off(..usize::try_from(count).ok()?.checked_mul(N)?)?;
+        for key in keys.as_chunks().0 {
+            let half_open = match base_us {
+                WHOLE => HalfOpen::decode(input, version)?,
+                _ => {
+                    SingleSyn(input.split_off(..size_of::<SingleSyn>())?.try_into().ok()?).half_open(base_us)
+                }
+            };
+            each(key, half_open);
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,187 @@
+//! Remembers the keys of evicted connections for as long as a packet could still have joined them.
+
+use crate::table::entry::allocated_bytes;
+use crate::table::hash::{mix, scale};
+
+/// At 21 bits a key, a full generation is wrong about once in 5,000 times.
+const KEYS_PER_BLOCK: u64 = 24;
+/// Generations per idle timeout. Memory is planned for one more that is being filled, and a quarter of one
+/// for the small ones with which a burst starts.
+const SPANS: u64 = 4;
+/// Beyond this many, only age starts a generation. Each costs a look-up one cache line.
+const GENERATIONS: usize = 8;
+
+/// A series of Bloom filters, each dropped whole when its last key is overdue. With too little memory
+/// it gives more false positives, but never a false negative.
+#[derive(Default)]
+pub(crate) struct EvictionFilter {
+    /// Oldest first. Keys go into the last.
+    pub generations: Vec<Generation>,
+    pub next_id: u64,
+    block_bytes: usize,
+    allowance: Allowance,
+}
+
+/// What a new generation may take.
+#[derive(Clone, Copy, Default)]
+struct Allowance {
+    bytes: usize,
+    now_us: u64,
+    /// How long a generation takes keys.
+    span_us: u64,
+}
+
+pub(crate) struct Generation {
+    pub id: u64,
+    pub begun_us: u64,
+    /// No packet from this time on could have joined any of its connections.
+    pub until_us: u64,
+    pub keys: u64,
+    /// At least one.
+    pub blocks: Box<[Block]>,
+    pub changed: bool,
+}
+
+impl Generation {
+    /// Whether it is still needed at `time_us`.
+    pub fn outlives(&self, time_us: u64) -> bool {
+        self.until_us > time_us
+    }
+}
+
+/// A key sets one bit in each word.
+pub(crate) type Block = [u64; 8];
+
+impl EvictionFilter {
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.block_bytes + self.generations.capacity() * allocated_bytes(size_of::<Generation>())
+    }
+
+    #[inline]
+    pub fn contains(&self, hash: u64, time_us: u64) -> bool {
+        if self.generations.is_empty() {
+            return false;
+        }
+        // No early exit, so that the generations' cache misses overlap.
+        let pattern = pattern(hash);
+        self.generations.iter().fold(false, |found, generation| {
+            let block = &generation.blocks[scale(hash, generation.blocks.len())];
+            let missing = block.iter().zip(pattern).fold(0, |missing, (word, bit)| missing | bit & !word);
+            found | (missing == 0) & generation.outlives(time_us)
+        })
+    }
+
+    pub fn insert(&mut self, hash: u64, until_us: u64) {
+        if let Some(blocks) = self.blocks_for_new_generation() {
+            let blocks = vec![Block::default(); blocks].into();
+            let begun_us = self.allowance.now_us;
+            self.add(Generation { id: self.next_id, begun_us, until_us, keys: 0, blocks, changed: true });
+            self.next_id = self.next_id.wrapping_add(1);
+        }
+        let generation = self.generations.last_mut().expect("a generation was just begun");
+        let block = &mut generation.blocks[scale(hash, generation.blocks.len())];
+        block.iter_mut().zip(pattern(hash)).for_each(|(word, bit)| *word |= bit);
+        generation.until_us = generation.until_us.max(until_us);
+        generation.keys = generation.keys.saturating_add(1);
+        generation.changed = true;
+    }
+
+    /// Adds a generation, unless there is one with its id.
+    pub fn add(&mut self, new: Generation) {
+        if let Err(at) = self.generations.binary_search_by_key(&new.id, |generation| generation.id) {
+            self.generations.insert(at, new);
+            self.recount();
+        }
+    }
+
+    /// Sets the filter's share of memory, and halves generations until they are within it.
+    pub fn allow(&mut self, bytes: usize, now_us: u64, idle_timeout_us: u64) {
+        self.allowance = Allowance { bytes, now_us, span_us: idle_timeout_us / SPANS };
+        while self.block_bytes > bytes
+            && let Some(largest) =
+                self.generations.iter_mut().max_by_key(|generation| generation.blocks.len())
+            && largest.blocks.len() > 1
+        {
+            largest.blocks = halved(&largest.blocks);
+            largest.changed = true;
+            self.recount();
+        }
+    }
+
+    #[inline]
+    pub fn forget(&mut self, horizon_us: u64) {
+        if self.generations.iter().any(|generation| !generation.outlives(horizon_us)) {
+            self.generations.retain(|generation| generation.outlives(horizon_us));
+            self.generations.shrink_to_fit();
+            self.recount();
+        }
+    }
+
+    fn recount(&mut self) {
+        self.block_bytes = self.generations.iter().map(|generation| size_of_val(&*generation.blocks)).sum();
+    }
+
+    /// `None` while the last generation should go on taking keys.
+    #[inline]
+    fn blocks_for_new_generation(&self) -> Option<usize> {
+        let Allowance { bytes, now_us, span_us } = self.allowance;
+        let largest = (bytes / size_of::<Block>() * 4 / (4 * SPANS as usize + 5)).max(1);
+        let Some(last) = self.generations.last() else { return Some(halvable(largest / 64)) };
+        let age_us = now_us.saturating_sub(last.begun_us);
+        // A generation near the largest size goes on taking keys when it is full, because another would not
+        // fit.
+        let outgrown = last.keys >= last.blocks.len() as u64 * KEYS_PER_BLOCK
+            && last.blocks.len() <= largest * 2 / 3
+            && self.generations.len() < GENERATIONS;
+        (age_us > span_us || outgrown).then(|| {
+            // Enough for a whole span at the rate seen so far, and a quarter to spare.
+            let keys =
+                u128::from(last.keys) * u128::from(span_us) / u128::from(age_us.max(span_us / 16).max(1));
+            halvable((keys * 5 / 4 / u128::from(KEYS_PER_BLOCK)).min(largest as u128) as usize)
+        })
+    }
+}
+
+/// Rounds down to four significant bits, so that halving is exact until little is left.
+fn halvable(blocks: usize) -> usize {
+    let low_bits = blocks.max(1).ilog2().saturating_sub(3);
+    blocks.max(1) >> low_bits << low_bits
+}
+
+/// Each new block takes the bits of all old ones whose share of the hashes overlaps its own.
+fn halved(old: &[Block]) -> Box<[Block]> {
+    let len = old.len() / 2;
+    let sources = |at: usize| &old[at * old.len() / len..((at + 1) * old.len()).div_ceil(len)];
+    (0..len)
+        .map(|at| std::array::from_fn(|word| sources(at).iter().fold(0, |bits, block| bits | block[word])))
+        .collect()
+}
+
+#[inline]
+fn pattern(hash: u64) -> Block {
+    let bits = mix(hash);
+    std::array::from_fn(|word| 1 << (bits >> (6 * word) & 63))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_key_is_forgotten_early_however_the_allowance_is_cut() {
+        const IDLE_US: u64 = 4_000;
+        let mut filter = EvictionFilter::default();
+        for now_us in 0..20_000 {
+            if now_us % 100 == 0 {
+                filter.forget(now_us);
+                filter.allow(((mix(now_us / 1000) % 40_000) >> (now_us / 700 % 7)) as usize, now_us, IDLE_US);
+                let open = now_us.saturating_sub(IDLE_US - 1)..now_us;
+                assert!(open.into_iter().all(|evicted_us| filter.contains(mix(evicted_us), now_us)));
+            }
+            filter.insert(mix(now_us), now_us + IDLE_US);
+        }
+        filter.forget(20_000 + IDLE_US);
+        assert_eq!(filter.memory_bytes(), 0);
+    }
+}

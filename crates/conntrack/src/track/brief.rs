@@ -1,0 +1,151 @@
+//! Keeps most handshakes without data out of the tables.
+//!
+//! A connection is *brief* if it is half open, alone on its key, carries no mark, has had all its packets within
+//! one step, and will close before it has to be booked. Nothing happens to it until it expires. So it is appended
+//! to a `log`, where it costs no removal, no change tracking and half the memory.
+//!
+//! Whatever else befalls it, such as another packet or an eviction, first *moves* it into the compact table. So a key
+//! is never in both, and all rules are written for the tables alone.
+
+use crosstap_packet::{Flags, Segment};
+use crosstap_tcp::{HalfOpen, Sighting};
+
+use crate::booking::next_line_us;
+use crate::table::Store;
+use crate::table::entry::{Compact, EarlyReasons, Entry};
+use crate::table::hash::KeyHasher;
+use crate::track::closer::Closer;
+use crate::track::state::{CloseCause, Emit, TrackerState};
+
+impl<const N: usize> Store<N> {
+    /// Takes the next sightings on a key that had no entry in the tables at its look-up, if they are a brief
+    /// connection. If not, it adds to `slots` the entry that the key has there now.
+    #[inline(always)]
+    pub fn absorb_brief(
+        &mut self,
+        (key, hash): (&[u8; N], u64),
+        sightings: &[Sighting],
+        slots: &mut Vec<u32>,
+        state: &mut TrackerState,
+    ) -> bool {
+        if let Some(half_open) = self.brief.take(key, hash) {
+            slots.push(self.insert(hash, entry(key, half_open), &state.hasher));
+        } else if self.brief.has_moved_any {
+            self.find(key, hash, |slot| slots.push(slot));
+        }
+        let (&[(tap, first), ref rest @ ..], true) = (sightings, slots.is_empty()) else { return false };
+        match rest {
+            [] => self.begin_brief_of_one(key, hash, (tap, first), state),
+            _ => self.begin_brief_of_several(key, hash, sightings, state),
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_indexes(&self, hash: u64) {
+        self.prefetch_index(hash);
+        self.brief.prefetch_index(hash);
+    }
+
+    /// Takes a key's only sighting in a step, with no look-up before it, if it is a brief connection.
+    #[inline(always)]
+    pub fn absorb_single(
+        &mut self,
+        key: &[u8; N],
+        hash: u64,
+        sighting: Sighting,
+        state: &mut TrackerState,
+    ) -> bool {
+        let mut is_known = self.brief.holds(key, hash);
+        self.find(key, hash, |_| is_known = true);
+        !is_known && self.begin_brief_of_one(key, hash, sighting, state)
+    }
+
+    /// This is by far the commonest, and its state stays in registers.
+    #[inline(always)]
+    fn begin_brief_of_one(
+        &mut self,
+        key: &[u8; N],
+        hash: u64,
+        (tap, first): Sighting,
+        state: &mut TrackerState,
+    ) -> bool {
+        let Some(half_open) = HalfOpen::open(tap, first, &state.rules) else { return false };
+        self.begin_brief(key, hash, first, half_open, state)
+    }
+
+    #[inline(never)]
+    fn begin_brief_of_several(
+        &mut self,
+        key: &[u8; N],
+        hash: u64,
+        sightings: &[Sighting],
+        state: &mut TrackerState,
+    ) -> bool {
+        let &[(tap, first), .., (_, last)] = sightings else { return false };
+        let may_be_brief = last.flags.any(Flags::SYN | Flags::RST)
+            && last.time_us < next_line_us(first.time_us)
+            && state.closes_unswept(first.time_us, last.time_us);
+        let Some(mut half_open) = may_be_brief.then(|| HalfOpen::open(tap, first, &state.rules)).flatten()
+        else {
+            return false;
+        };
+        sightings[1..].iter().all(|(tap, segment)| half_open.try_observe(*tap, segment, &state.rules))
+            && self.begin_brief(key, hash, first, half_open, state)
+    }
+
+    /// False if the connection that `first` has opened is not brief after all.
+    #[inline(always)]
+    fn begin_brief(
+        &mut self,
+        key: &[u8; N],
+        hash: u64,
+        first: &Segment,
+        half_open: HalfOpen,
+        state: &mut TrackerState,
+    ) -> bool {
+        let is_brief = state.closes_unswept(first.time_us, half_open.last_seen_us())
+            && !state.early.has_exported(first.time_us)
+            && !state.is_dormant(key, hash, first)
+            && !state.follows_eviction(hash, first, None);
+        state.outages.note_exposure(first.time_us);
+        is_brief && self.brief.push(key, hash, half_open, &state.hasher)
+    }
+
+    /// Moves those that began before `before_us` into the compact table.
+    pub fn move_brief(&mut self, before_us: u64, hasher: &KeyHasher) {
+        if self.brief.earliest_us() < before_us {
+            let mut log = std::mem::take(&mut self.brief);
+            log.has_moved_any = true;
+            log.drain(before_us, HalfOpen::first_seen_us, |key, half_open| {
+                self.insert(hasher.hash(key), entry(key, half_open), hasher);
+            });
+            self.brief = log;
+            self.brief.shrink(hasher);
+        }
+    }
+
+    /// Closes those last seen before `cutoff_us`. A restore must know by that time alone that they are gone.
+    #[inline]
+    pub fn close_brief(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        if self.brief.earliest_us() < cutoff_us {
+            let mut closer = Closer::new(cause, out);
+            self.brief.drain(
+                cutoff_us,
+                HalfOpen::last_seen_us,
+                #[inline(always)]
+                |key, half_open| {
+                    if !closer.take_half_open(key, half_open, EarlyReasons::default(), state, out) {
+                        state.close(&entry(key, half_open), state.hasher.hash(key), cause, out);
+                    }
+                },
+            );
+            closer.flush(out);
+            self.brief.shrink(&state.hasher);
+        }
+    }
+}
+
+#[inline(always)]
+pub(crate) fn entry<const N: usize>(key: &[u8; N], half_open: HalfOpen) -> Entry<N, Compact> {
+    Entry { key: *key, sibling_id: 0, reasons: EarlyReasons::default(), conn: Compact(half_open) }
+}

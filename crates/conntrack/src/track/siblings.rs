@@ -1,0 +1,540 @@
+//! Gives each segment on one key to the connection that it belongs to.
+//!
+//! Several connections can be open on one key, as when a NAT reuses a port: they are siblings. `crosstap_tcp`
+//! decides which takes a segment. This module keeps their entries, and spreads taint: if one sibling's state
+//! is incomplete, that decision may be wrong, so the others' records must be partial too.
+
+mod flood;
+
+use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_record::{PartialReason, PartialReasons};
+use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting, flood_goes_on};
+
+use crate::booking::next_line_us;
+use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, only_reason};
+use crate::table::{Moved, Store, in_table, is_compact};
+use crate::track::dormant::Recall;
+use crate::track::merge::LookUp;
+use crate::track::state::{CloseCause, Emit, TrackerState};
+
+/// The open connections on one key. Nearly always there is one, or none.
+pub(crate) struct SiblingSet<'a, 'b, const N: usize> {
+    store: &'a mut Store<N>,
+    state: &'a mut TrackerState,
+    out: Emit<'a, 'b>,
+    key: &'a [u8; N],
+    hash: u64,
+    /// Oldest first.
+    slots: &'a mut Vec<u32>,
+}
+
+/// Why a connection's state may differ from what it would be with nothing missing.
+#[derive(Clone, Copy)]
+struct Taint {
+    reasons: PartialReasons,
+    /// Set if an outage overlaps the connection. See [`Tracked::exposed_since_us`].
+    exposed_since_us: Option<u64>,
+}
+
+impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
+    #[inline]
+    pub fn look_up(
+        store: &'a mut Store<N>,
+        state: &'a mut TrackerState,
+        out: Emit<'a, 'b>,
+        key: &'a [u8; N],
+        LookUp { hash, hint }: LookUp,
+        slots: &'a mut Vec<u32>,
+    ) -> Self {
+        slots.clear();
+        store.find_hinted(key, hash, hint, |slot| slots.push(slot));
+        let mut siblings = SiblingSet { store, state, out, key, hash, slots };
+        if siblings.slots.len() > 1 {
+            siblings.sort();
+        }
+        siblings
+    }
+
+    /// Takes the key's next segments, in (time, tap, position) order.
+    #[inline(always)]
+    pub fn absorb(&mut self, sightings: &[Sighting]) {
+        let is_brief = self.slots.is_empty()
+            && self.store.absorb_brief((self.key, self.hash), sightings, self.slots, self.state);
+        if !is_brief {
+            self.absorb_in_tables(sightings);
+        }
+    }
+
+    #[inline]
+    fn absorb_in_tables(&mut self, mut sightings: &[Sighting]) {
+        while let Some(((_, first), (_, last))) = sightings.first().zip(sightings.last()) {
+            let (now_us, line_us) = (first.time_us, next_line_us(first.time_us));
+            let count = match last.time_us < line_us {
+                true => sightings.len(),
+                false => sightings.partition_point(|(_, segment)| segment.time_us < line_us).max(1),
+            };
+            self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now_us, self.state, self.out));
+            self.absorb_period(&sightings[..count]);
+            sightings = &sightings[count..];
+        }
+    }
+
+    /// As [`absorb`](Self::absorb), for segments between two lines.
+    #[inline]
+    fn absorb_period(&mut self, mut sightings: &[Sighting]) {
+        loop {
+            if let [only] = self.slots[..]
+                && !self.state.early.has_exported(self.last_seen_us(0))
+            {
+                sightings = &sightings[self.extend(only, sightings)..];
+            }
+            sightings = &sightings[self.extend_flood(sightings)..];
+            let Some(((tap, segment), rest)) = sightings.split_first() else { return };
+            sightings = rest;
+            if self.slots.is_empty() {
+                sightings = &rest[self.insert(0, *tap, segment, rest)..];
+            } else if self.is_swamped(segment.time_us) {
+                self.begin_flood(MAX_SIBLINGS - 1, *tap, segment);
+            } else {
+                self.place(*tap, segment, &{ self.state.rules });
+            }
+            if sightings.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Gives the leading `sightings` to the key's flood, if it has one. Returns how many that took.
+    #[inline]
+    fn extend_flood(&mut self, sightings: &[Sighting]) -> usize {
+        let Some(now_us) = sightings.first().map(|(_, segment)| segment.time_us) else { return 0 };
+        let is_running = |&slot: &u32| {
+            let connection = (!is_compact(slot)).then(|| &self.store.tables.full.get(slot).conn.connection);
+            connection.is_some_and(|it| {
+                it.is_flooded() && flood_goes_on(it.last_seen_us(), now_us, &self.state.rules)
+            })
+        };
+        let Some(member) = self.slots.iter().rposition(is_running) else { return 0 };
+        let (rules, mut taken) = (self.state.rules, 0);
+        self.begin_piece(member, now_us);
+        self.prepare_full(member);
+        self.edit(member, |connection| taken = connection.count_flood(sightings, &rules));
+        taken
+    }
+
+    /// Whether connections come so fast that the key is full of ones that have overflowed and are still active.
+    fn is_swamped(&self, now_us: u64) -> bool {
+        let is_lost = |member| {
+            self.reasons(member).contains(PartialReason::Overflow)
+                && flood_goes_on(self.last_seen_us(member), now_us, &self.state.rules)
+        };
+        self.slots.len() >= MAX_SIBLINGS && (0..MAX_SIBLINGS).all(is_lost)
+    }
+
+    /// Whether `taker`'s review finds the key flooded.
+    #[cold]
+    fn fails_review(&self, taker: usize, now_us: u64) -> bool {
+        let open = Vec::from_iter((0..self.slots.len()).filter(|&member| !self.has_expired(member, now_us)));
+        let record = |&member: &usize| {
+            let slot = self.slots[member];
+            in_table!(&self.store.tables, slot, |table| table.get(slot).record(self.state))
+        };
+        let records = Vec::from_iter(open.iter().map(record));
+        flood::is_flooded(&records, open.partition_point(|&member| member < taker), now_us)
+    }
+
+    /// Has `member` count this segment and all that follow it closely. They may be any sibling's, so all are marked.
+    #[cold]
+    fn begin_flood(&mut self, member: usize, tap: TapId, segment: &Segment) {
+        let (now_us, rules) = (segment.time_us, self.state.rules);
+        let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
+        (0..self.slots.len()).for_each(|sibling| self.propagate(taint, sibling, now_us));
+        self.begin_piece(member, now_us);
+        self.prepare_full(member);
+        self.edit(member, |connection| {
+            connection.begin_flood(&rules);
+            connection.observe(tap, segment, &rules);
+        });
+    }
+
+    #[inline]
+    fn begin_piece(&mut self, member: usize, now_us: u64) {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| self.state.begin_piece(table.get(slot), now_us));
+    }
+
+    fn longest_silent(&self) -> usize {
+        (0..self.slots.len()).min_by_key(|&member| self.last_seen_us(member)).expect("there is one")
+    }
+
+    /// Feeds a key's only connection for as long as nothing has to be decided. Returns how many it took.
+    #[inline]
+    fn extend(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
+        let (taken, since_us) = if is_compact(slot) {
+            if self.store.tables.compact.get(slot).reasons.counted() != Counted::No {
+                return self.extend_booked(slot, sightings);
+            }
+            let rules = &self.state.rules;
+            self.store.tables.compact.update(slot, |entry| {
+                let mut half_open = entry.conn.0;
+                let refused =
+                    sightings.iter().position(|(tap, segment)| !half_open.try_observe(*tap, segment, rules));
+                entry.conn = Compact(half_open);
+                (refused.unwrap_or(sightings.len()), entry.conn.exposed_since_us())
+            })
+        } else {
+            let is_new_baseline = self.store.keep_baseline(slot, self.state);
+            let (table, rules) = (&mut self.store.tables.full, &self.state.rules);
+            let room = flood::until_review(table.get(slot).conn.connection.full_sightings());
+            let sightings = &sightings[..sightings.len().min(room)];
+            let (mut taken, since_us) = table.update_same_rank(slot, |conn| {
+                (conn.connection.observe_ordinary(sightings, rules), conn.exposed_since_us)
+            });
+            if taken < sightings.len() {
+                taken += table
+                    .update(slot, |entry| entry.conn.connection.observe_fitting(&sightings[taken..], rules));
+            }
+            if is_new_baseline && taken == 0 {
+                table.update(slot, |entry| entry.conn.set_baseline(None));
+            }
+            (taken, since_us)
+        };
+        self.state.outages.note_exposure(since_us);
+        taken
+    }
+
+    /// As [`extend`](Self::extend), for a compact entry that has been booked, and so books each segment.
+    #[inline(never)]
+    fn extend_booked(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
+        self.store.tables.compact.update(slot, |entry| {
+            self.state.outages.note_exposure(entry.conn.exposed_since_us());
+            let takes = |(tap, segment): &&Sighting| {
+                let mut half_open = entry.conn.0;
+                let is_taken = half_open.try_observe(*tap, segment, &self.state.rules);
+                if is_taken {
+                    let before = entry.as_baseline(self.state);
+                    entry.conn = Compact(half_open);
+                    self.state.book(entry, Some(&before), segment.time_us + 1, self.out);
+                }
+                is_taken
+            };
+            sightings.iter().take_while(takes).count()
+        })
+    }
+
+    /// Makes a member ready to take packets in its full state.
+    fn prepare_full(&mut self, member: usize) {
+        let slot = self.promote(member);
+        self.store.keep_baseline(slot, self.state);
+    }
+
+    /// Called before `taker` takes a segment. A tainted rival that also fits may be its true owner, which
+    /// taints the taker. A tainted taker may be taking a sibling's segment, which taints them all.
+    fn spread_taint(&mut self, taker: usize, is_contested: bool, tap: TapId, segment: &Segment) {
+        let now_us = segment.time_us;
+        if is_contested {
+            for rival in 0..self.slots.len() {
+                if let Some(taint) = self.taint(rival, now_us)
+                    && self.is_new_to(taint, taker, now_us)
+                    && self.fit(rival, tap, segment).is_some()
+                {
+                    self.propagate(taint, taker, now_us);
+                }
+            }
+        }
+        if let Some(taint) = self.taint(taker, now_us) {
+            // Not the taker itself: its siblings may all have expired, and a record must not depend on their removal.
+            let siblings = (0..self.slots.len()).filter(|&sibling| sibling != taker);
+            siblings.for_each(|sibling| self.propagate(taint, sibling, now_us));
+        }
+    }
+
+    fn fit(&self, member: usize, tap: TapId, segment: &Segment) -> Option<Fit> {
+        self.read(member, |connection| connection.fit(tap, segment, &self.state.rules))
+    }
+
+    /// Opens a connection beside the key's others, and returns its position among them.
+    fn open_beside(&mut self, tap: TapId, segment: &Segment) -> usize {
+        let now_us = segment.time_us;
+        for member in (0..self.slots.len()).rev() {
+            if self.has_expired(member, now_us) {
+                self.close(member, CloseCause::Idle);
+            }
+        }
+        let displaced = (self.slots.len() >= MAX_SIBLINGS).then(|| self.displace(segment));
+        let (sibling_id, overflowed) = displaced.unwrap_or_else(|| (self.free_id(), false));
+        self.insert(sibling_id, tap, segment, &[]);
+        let new = self.slots.len() - 1;
+        if overflowed {
+            self.store.mark(self.slots[new], only_reason(PartialReason::Overflow));
+        }
+        // A tainted sibling may have refused the segment only because its state is incomplete. But one that
+        // knows its client's ISN can tell for certain that a SYN elsewhere is not its own. Without that exception,
+        // taint would never end on a key that is reused without pause.
+        for sibling in 0..new {
+            if let Some(taint) = self.taint(sibling, now_us)
+                && self.is_new_to(taint, new, now_us)
+                && !self.read(sibling, |known| known.is_apart_from_syn(segment))
+            {
+                self.propagate(taint, new, now_us);
+            }
+        }
+        let order = self.age_order(self.slots[new]);
+        let place = self.slots[..new].partition_point(|&slot| self.age_order(slot) < order);
+        self.slots[place..].rotate_right(1);
+        place
+    }
+
+    fn free_id(&self) -> u8 {
+        self.slots.iter().fold(0u64, |used, &slot| used | 1 << self.sibling_id(slot)).trailing_ones() as u8
+    }
+
+    fn sibling_id(&self, slot: u32) -> u8 {
+        in_table!(&self.store.tables, slot, |table| table.get(slot).sibling_id)
+    }
+
+    /// Opens a connection with `segment`. Returns how many of the key's `next` sightings it has taken too, so that it
+    /// goes straight into the table that it ends up in.
+    #[inline]
+    fn insert(&mut self, sibling_id: u8, tap: TapId, segment: &Segment, next: &[Sighting]) -> usize {
+        let Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since_us } =
+            self.state.resume(self.key, self.hash, tap, segment);
+        let is_after_eviction = self.state.follows_eviction(self.hash, segment, resumed.as_deref());
+        let TrackerState { rules, hasher, outages, .. } = &mut *self.state;
+        let mut reasons = EarlyReasons::default();
+        if is_after_eviction || has_evicted_rival {
+            reasons.insert(only_reason(PartialReason::AfterEviction));
+        }
+        if may_be_dropped {
+            reasons.insert(only_reason(PartialReason::Overflow));
+        }
+        outages.note_exposure(segment.time_us);
+        let (key, mut taken) = (*self.key, 0);
+        let next = &next[..next.len().min(flood::until_review(1))];
+        let may_be_compact = resumed.is_none() && exposed_since_us.is_none();
+        let mut conn = match HalfOpen::open(tap, segment, rules).filter(|_| may_be_compact) {
+            Some(mut half_open) => {
+                taken = next
+                    .iter()
+                    .take_while(|(tap, segment)| half_open.try_observe(*tap, segment, rules))
+                    .count();
+                let mut connection = half_open.promote(rules);
+                match connection.observe_fitting(&next[taken..], rules) {
+                    0 => {
+                        let entry = Entry { key, sibling_id, reasons, conn: Compact(half_open) };
+                        self.slots.push(self.store.insert(self.hash, entry, hasher));
+                        return taken;
+                    }
+                    more => taken += more,
+                }
+                Full::new(connection)
+            }
+            None => {
+                let open = if is_in_doubt { Connection::open_in_doubt } else { Connection::open };
+                resumed.map_or_else(|| Full::new(open(tap, segment, rules)), |piece| *piece)
+            }
+        };
+        if let Some(since_us) = exposed_since_us {
+            conn.exposed_since_us = conn.exposed_since_us.min(since_us);
+            outages.note_exposure(since_us);
+        }
+        self.slots.push(self.store.insert(self.hash, Entry { key, sibling_id, reasons, conn }, hasher));
+        taken
+    }
+
+    /// Makes room on a full key by closing the longest silent connection early. Its record is partial unless
+    /// it had ended. If it was seen within the maximum skew, copies of its packets may still come from a tap
+    /// whose clock is ahead and go to a sibling, so all siblings are tainted.
+    ///
+    /// Returns its id, and whether `opener` may belong to a displaced connection. The remaining siblings expire later
+    /// than that one would have, so the key stays full, and this check runs, for as long as such a packet can
+    /// come.
+    #[cold]
+    fn displace(&mut self, opener: &Segment) -> (u8, bool) {
+        let now_us = opener.time_us;
+        let member = self.longest_silent();
+        let sibling_id = self.sibling_id(self.slots[member]);
+        let overflowed = now_us.saturating_sub(self.last_seen_us(member)) <= self.state.rules.max_skew_us;
+        if overflowed {
+            let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
+            (0..self.slots.len()).for_each(|member| self.propagate(taint, member, now_us));
+        }
+        let (has_ended, is_half_open) =
+            self.read(member, |oldest| (oldest.is_closed(), oldest.is_half_open()));
+        if !has_ended {
+            self.store.mark(self.slots[member], only_reason(PartialReason::Overflow));
+        }
+        self.close(member, CloseCause::Displaced(now_us));
+        let may_be_retry = is_half_open && !has_ended;
+        (sibling_id, overflowed || may_be_retry || !opener.flags.any(Flags::SYN))
+    }
+
+    /// What a member passes on. One that was picked up midway would know more if a gap had not hidden an earlier piece.
+    #[inline]
+    fn taint(&mut self, member: usize, now_us: u64) -> Option<Taint> {
+        let mut since_us = self.exposed_since_us(member);
+        let earliest_us = self.state.silent_before_us(self.state.timeouts.resumable_since_us(since_us));
+        if self.state.outages.overlap(earliest_us..now_us + 1) {
+            let slot = self.slots[member];
+            since_us = in_table!(&self.store.tables, slot, |table| self
+                .state
+                .open_exposure_us(&table.get(slot).conn));
+        }
+        self.taint_since(since_us, member, now_us)
+    }
+
+    #[inline]
+    fn taint_since(&mut self, since_us: u64, member: usize, now_us: u64) -> Option<Taint> {
+        let reasons = self.reasons(member);
+        let touched = self.state.outages.overlap(self.state.silent_before_us(since_us)..now_us + 1);
+        ((touched || !reasons.is_empty()) && !self.has_expired(member, now_us))
+            .then_some(Taint { reasons, exposed_since_us: touched.then_some(since_us) })
+    }
+
+    /// Whether `taint` says anything that a live member is not tainted with already.
+    fn is_new_to(&mut self, taint: Taint, member: usize, now_us: u64) -> bool {
+        match self.taint_since(self.exposed_since_us(member), member, now_us) {
+            Some(own) => {
+                taint.reasons.0 & !own.reasons.0 != 0
+                    || taint.exposed_since_us.is_some() && own.exposed_since_us.is_none()
+            }
+            None => !self.has_expired(member, now_us),
+        }
+    }
+
+    /// Passes `taint` on to a member.
+    fn propagate(&mut self, taint: Taint, member: usize, now_us: u64) {
+        if !self.is_new_to(taint, member, now_us) {
+            return;
+        }
+        self.store.mark(self.slots[member], taint.reasons);
+        if let Some(since_us) =
+            taint.exposed_since_us.filter(|&since_us| since_us < self.exposed_since_us(member))
+        {
+            let slot = self.promote(member);
+            self.store.tables.full.update(slot, |entry| entry.conn.exposed_since_us = since_us);
+            self.state.outages.note_exposure(since_us);
+        }
+    }
+
+    /// Whether a member is past its idle timeout but not yet closed. It must be treated as closed, so that
+    /// records do not depend on when expiry runs.
+    fn has_expired(&self, member: usize, now_us: u64) -> bool {
+        now_us >= self.state.deadline_us(self.last_seen_us(member))
+    }
+
+    /// Makes sure that a member has full state, and returns its slot.
+    fn promote(&mut self, member: usize) -> u32 {
+        if is_compact(self.slots[member]) {
+            let (slot, moved) =
+                self.store.promote(self.hash, self.slots[member], &self.state.hasher, &self.state.rules);
+            self.slots[member] = slot;
+            self.follow(moved);
+        }
+        self.slots[member]
+    }
+
+    fn close(&mut self, member: usize, cause: CloseCause) {
+        let moved = self.store.close(self.slots.remove(member), cause, self.state, self.out);
+        self.follow(moved);
+    }
+
+    /// Updates `slots` after a removal has moved an entry.
+    fn follow(&mut self, moved: Moved) {
+        self.slots.iter_mut().filter(|slot| **slot == moved.from).for_each(|slot| *slot = moved.to);
+    }
+
+    fn sort(&mut self) {
+        let mut slots = std::mem::take(self.slots);
+        slots.sort_by_cached_key(|&slot| self.age_order(slot));
+        *self.slots = slots;
+    }
+
+    /// Orders the members by age, whatever slots they happen to have.
+    fn age_order(&self, slot: u32) -> (u64, u8) {
+        in_table!(&self.store.tables, slot, |table| (
+            table.get(slot).conn.first_seen_us(),
+            table.get(slot).sibling_id
+        ))
+    }
+
+    #[inline]
+    fn reasons(&self, member: usize) -> PartialReasons {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).reasons).get()
+    }
+
+    #[inline]
+    fn exposed_since_us(&self, member: usize) -> u64 {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.exposed_since_us())
+    }
+}
+
+impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
+    #[inline]
+    fn count(&self) -> usize {
+        self.slots.len()
+    }
+
+    #[inline]
+    fn last_seen_us(&self, member: usize) -> u64 {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.last_seen_us())
+    }
+
+    #[inline]
+    fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
+        let slot = self.slots[member];
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.read(&self.state.rules, read))
+    }
+
+    fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection)) {
+        let slot = self.promote(member);
+        self.store.tables.full.update(slot, |Entry { conn, .. }| {
+            edit(&mut conn.connection);
+            self.state.outages.note_exposure(conn.exposed_since_us);
+        });
+    }
+
+    fn remove(&mut self, member: usize, successor: usize, now_us: u64) -> Connection {
+        if let Some(taint) = self.taint(member, now_us) {
+            self.propagate(taint, successor, now_us);
+        }
+        let connection = self.read(member, Connection::clone);
+        self.prepare_full(successor);
+        let slot = self.slots[member];
+        let heir = self.store.tables.full.get(self.slots[successor]);
+        in_table!(&self.store.tables, slot, |table| self.state.hand_over_piece(
+            table.get(slot),
+            heir,
+            now_us
+        ));
+        self.store.hand_over(slot, self.slots[successor], now_us, self.state, self.out);
+        let moved = self.store.discard(self.hash, self.slots.remove(member), self.state);
+        self.follow(moved);
+        connection
+    }
+
+    fn open(&mut self, tap: TapId, segment: &Segment, _rules: &Rules) -> usize {
+        self.open_beside(tap, segment)
+    }
+
+    fn observe(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules) {
+        if self.slots.len() > 1 {
+            self.spread_taint(member, is_contested, tap, segment);
+        }
+        let slot = self.slots[member];
+        if !is_compact(slot)
+            && flood::until_review(self.store.tables.full.get(slot).conn.connection.full_sightings()) == 0
+            && self.fails_review(member, segment.time_us)
+        {
+            return self.begin_flood(member, tap, segment);
+        }
+        self.begin_piece(member, segment.time_us);
+        if !is_compact(slot) || self.extend(self.slots[member], &[(tap, segment)]) == 0 {
+            self.prepare_full(member);
+            self.edit(member, |connection| connection.observe(tap, segment, rules));
+        }
+    }
+}
