@@ -38,7 +38,7 @@ plant "one copy is enough" cluster/src/node/replicate.rs 's/rule.is_met\(&group.
 plant "deltas deleted too early" cluster/src/state/apply.rs 's/>= silent_before_us/>= silent_before_us + 9_000_000/'
 plant "each holder names a file its own way" cluster/src/node/outbox/mod.rs \
     's/(outbox_file\(cx, object.id\).path).clone\(\)/format!("{}{}", cx.me.0, $1)/'
-lag=cluster/src/node/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
+lag=cluster/src/node/lateness/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
 plant "waiting: only 5 s" $lag 's/> self.max_lag_us;/> 5_000_000;/' $silent
 plant "waiting: 12 s too long" $lag 's/> self.max_lag_us;/> self.max_lag_us + 12_000_000;/' $silent
 plant "waiting: giving up trails by max-lag" $lag 's/give_up_us = present_us;/give_up_us = present_us - self.max_lag_us;/' $silent

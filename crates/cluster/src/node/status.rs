@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::census::Census;
-use super::deadlines::Lateness;
+use super::lateness::deadlines::Lateness;
 use crate::state::{ShardMode, Tap};
 use crosstap_conntrack::Period;
 use crosstap_protocol::admin::{Admin, MaxLag};

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 
 use uploads::Uploads;
 
-use super::deadlines::Lateness;
 use super::fetch::Fetcher;
 use super::io::{Context, Output, RequestId};
+use super::lateness::deadlines::Lateness;
 use crate::object::Object;
 use crate::state::{Command, OutboxFile, SinkId};
 use crosstap_protocol::ids::{CommitId, ObjectId};

@@ -34,7 +34,7 @@ const LAG_SAMPLES: u64 = 32;
 /// The most that a tap is allowed for its source's delay.
 const MAX_SOURCE_DELAY_US: u64 = 3 * SECOND;
 
-pub(super) struct LagTracker {
+pub(in crate::node) struct LagTracker {
     pub max_lag_us: u64,
     /// The length of a batch.
     step_us: u64,
@@ -83,7 +83,7 @@ struct Pass {
 }
 
 #[derive(Default)]
-pub(super) struct TapLag {
+pub(in crate::node) struct TapLag {
     declared_version: u64,
     pub last: Option<Heartbeat>,
     heard_at: SteadyTime,
@@ -537,7 +537,7 @@ impl LagTracker {
 
 impl Tap {
     /// Whether it was given up on, and neither its watermark nor any shard has passed `given_up_us` since.
-    pub(super) fn is_given_up(&self, watermark_us: Option<u64>, highest_position_us: u64) -> bool {
+    pub(in crate::node) fn is_given_up(&self, watermark_us: Option<u64>, highest_position_us: u64) -> bool {
         self.given_up_us > watermark_us.unwrap_or(0) && self.given_up_us >= highest_position_us
     }
 

@@ -6,10 +6,10 @@
 use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{RETRY_US, SteadyTime};
 
-use super::{Node, Output};
+use crate::node::{Node, Output};
 use crate::state::Command;
 
-pub(super) struct Admission {
+pub(in crate::node) struct Admission {
     /// Those for which this process may speak: the cluster's for it when it started, and the one in its own file.
     addresses: Vec<String>,
     next_request: SteadyTime,
@@ -27,7 +27,7 @@ impl Node {
         self.admission.addresses.push(address.into());
     }
 
-    pub(super) fn ask_for_admission(&mut self) {
+    pub(in crate::node) fn ask_for_admission(&mut self) {
         let (cx, admission) = (&mut self.cx, &mut self.admission);
         let me = cx.cluster.member(cx.me);
         let may_ask = !me.admitted
@@ -40,7 +40,7 @@ impl Node {
     }
 
     /// The live taps that a node which is not admitted says it does not hear.
-    pub(super) fn taps_awaited_by(&self, node: NodeId) -> Vec<String> {
+    pub(in crate::node) fn taps_awaited_by(&self, node: NodeId) -> Vec<String> {
         let cluster = &self.cx.cluster;
         let report =
             self.controller.fresh_report(node, self.cx.now).filter(|_| !cluster.member(node).admitted);

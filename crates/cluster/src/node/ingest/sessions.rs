@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 
 use super::credit::Grant;
-use super::io::{Context, LinkId, Output};
-use super::shards::Shards;
 use super::succession::{Departure, Successor};
+use crate::node::io::{Context, LinkId, Output};
+use crate::node::shards::Shards;
 use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
@@ -22,7 +22,7 @@ const CREDIT_SLACK_BYTES: u64 = 64 << 20;
 const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
 
 #[derive(Default)]
-pub(super) struct TapSessions {
+pub(in crate::node) struct TapSessions {
     sessions: BTreeMap<LinkId, TapSession>,
     departures: BTreeMap<TapId, Departure>,
     pub dark: DarkTaps,
@@ -54,7 +54,7 @@ struct TapSession {
 
 /// The tap that a link feeds, and which of that tap's successive feeds it is.
 #[derive(Clone, Copy)]
-pub(super) struct RegisteredFeed {
+pub(in crate::node) struct RegisteredFeed {
     pub tap: TapId,
     pub incarnation: u32,
 }

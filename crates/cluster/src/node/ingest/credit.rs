@@ -6,7 +6,7 @@ use crosstap_protocol::credit::Turn;
 use crosstap_protocol::messages::{Credit, Data, Part, ToTap, Window};
 use crosstap_timing::{MILLISECOND, SteadyTime};
 
-use super::{LinkId, Node};
+use crate::node::{LinkId, Node};
 use crate::settings::Tuning;
 use crate::worker::Progress;
 
@@ -14,7 +14,7 @@ use crate::worker::Progress;
 const CREDIT_INTERVAL_US: u64 = 10 * MILLISECOND;
 
 #[derive(Default)]
-pub(super) struct Credits {
+pub(in crate::node) struct Credits {
     /// Each tap's part of the memory for waiting slices.
     share_bytes: u64,
     /// What the step that the node waits for may take beyond those. It goes to the taps by their traffic.
@@ -31,7 +31,7 @@ pub(super) struct Credits {
 
 /// The credit of all links at one moment.
 #[derive(Clone, Copy)]
-pub(super) struct Grant<'a> {
+pub(in crate::node) struct Grant<'a> {
     credits: &'a Credits,
     awaited: Option<Turn>,
 }
@@ -103,7 +103,7 @@ impl Grant<'_> {
 }
 
 impl Node {
-    pub(super) fn renew_credit(&mut self) {
+    pub(in crate::node) fn renew_credit(&mut self) {
         let credits = &self.credits;
         if self.cx.now >= credits.sent_at + CREDIT_INTERVAL_US
             && credits.is_news(credits.grant(&self.progress).awaited)
@@ -112,7 +112,7 @@ impl Node {
         }
     }
 
-    pub(super) fn send_credit(&mut self) {
+    pub(in crate::node) fn send_credit(&mut self) {
         let grant = self.credits.grant(&self.progress);
         self.sessions.send_credit(&mut self.cx, grant);
         self.credits.handle_sent(grant.awaited, self.cx.now);

@@ -9,11 +9,11 @@ use crosstap_timing::{
     EARLY_EXPORT_INTERVAL_US, LONG_WAIT_US, SILENT_US, SteadyTime,
 };
 
-use super::{Node, Output};
+use crate::node::{Node, Output};
 use crate::worker::{Job, Ration, Wait, WaitReport};
 
 #[derive(Default)]
-pub(super) struct Waits {
+pub(in crate::node) struct Waits {
     next_review: SteadyTime,
     /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
     due_us: Option<[u64; 3]>,
@@ -52,7 +52,7 @@ impl Waits {
 
 impl Node {
     /// Goes on with the wait that a loaded shard was in.
-    pub(super) fn resume_wait(&mut self, wait: Wait) {
+    pub(in crate::node) fn resume_wait(&mut self, wait: Wait) {
         if !wait.taps.is_empty() {
             // The move has used up time of what is due.
             self.waits.next_review = SteadyTime::ZERO;
@@ -68,7 +68,7 @@ impl Node {
         }
     }
 
-    pub(super) fn review_waits(&mut self) {
+    pub(in crate::node) fn review_waits(&mut self) {
         let is_ready = self.epoch.is_some() && self.lags.knows_present(self.cx.now);
         if !is_ready || (self.cx.now < self.waits.next_review && !self.has_more_due()) {
             return;

@@ -10,13 +10,13 @@ use crosstap_timing::{EXPORT_ALLOWANCE_US, SteadyTime};
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
 #[derive(Clone, Copy)]
-pub(super) struct BothClocks {
+pub(in crate::node) struct BothClocks {
     pub steady: SteadyTime,
     pub wall_us: u64,
 }
 
 /// When the deadline of a record began. Recorded traffic has none.
-pub(super) fn start_us(
+pub(in crate::node) fn start_us(
     cluster: &ClusterState,
     lags: &LagTracker,
     now: BothClocks,
@@ -29,7 +29,7 @@ pub(super) fn start_us(
 }
 
 /// How late a file's records are if it reaches the sink at a given time.
-pub(super) struct Lateness {
+pub(in crate::node) struct Lateness {
     pub late_records: u64,
     pub worst_delay_us: u64,
 }

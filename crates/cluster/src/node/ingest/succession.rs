@@ -10,7 +10,7 @@ use crosstap_timing::{RECONNECT_US, SteadyTime};
 pub(super) struct Departure {
     pub feed: u64,
     pub at: SteadyTime,
-    /// These two are as in [`TapClosed`](super::Input::TapClosed).
+    /// These two are as in [`TapClosed`](crate::node::Input::TapClosed).
     pub by_agent: bool,
     pub by_peer: bool,
 }
