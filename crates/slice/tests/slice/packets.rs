@@ -44,7 +44,7 @@ pub fn random_packets(rng: &mut StdRng, count: usize, start_us: u64, max_pause_u
             mss: vary(0) as u16,
             ttl: vary(last.ttl.into()) as u8,
             flags: Flags(vary(last.flags.0.into()) as u8),
-            marks: Marks(vary(last.marks.0.into()) as u8),
+            marks: Marks(vary(last.marks.0.into()) as u8 & 0x1f),
             sender,
         };
         sides[sender as usize] = segment;

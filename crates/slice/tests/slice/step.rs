@@ -1,11 +1,11 @@
 //! A tap's items against its packets, with every set of vector instructions.
 
 use crosstap_packet::{Flags, Marks, Packet, Parser, Segment, Side, vector_levels};
-use crosstap_slice::{Sharding, StepSorter, WINDOW_US};
+use crosstap_slice::{Sharding, Sorter, StepSorter, WINDOW_US};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
-use crate::packets::{by_key, random_key};
+use crate::packets::{by_key, random_key, random_packets};
 
 /// All packets go in one step, and the sorter is used twice.
 fn check(packets: &[Packet], shards: u16) {
@@ -52,6 +52,21 @@ fn every_nearly_ordinary_packet_stays_whole() {
     }
 }
 
+#[test]
+fn sorted_rows_give_back_each_keys_packets_in_order() {
+    let mut sorter = Sorter::default();
+    for seed in 0..200 {
+        let packets = random_packets(&mut StdRng::seed_from_u64(seed), seed as usize, 7, seed % 4);
+        let (sorted, mut segments, mut start) = (sorter.sort_packets(&packets, 5), Vec::new(), 0);
+        sorted.append_segments(5, &mut segments);
+        let runs = sorted.runs.iter().map(|run| {
+            let end = run.ends[1] as usize;
+            (run.key.flow_key(), segments[std::mem::replace(&mut start, end)..end].to_vec())
+        });
+        assert_eq!(by_key(packets), runs.collect(), "seed {seed}");
+    }
+}
+
 /// A few connections that move on steadily, but for a field that changes now and then.
 fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
     let (restless, stride) = (0.3f64.powi(rng.random_range(1..9)), 1 << rng.random_range(1..12));
@@ -89,7 +104,7 @@ fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
                 Flags::ACK.0 ^ noise() as u8 ^ (Flags::SYN.0 * u8::from(time_us % WINDOW_US < 2 * pace_us)),
             ),
             ttl: noise() as u8,
-            marks: Marks(last.marks.0 & 3 ^ noise() as u8),
+            marks: Marks(last.marks.0 & 3 ^ noise() as u8 & 0x1f),
             ..*last
         };
         *packet

@@ -1,0 +1,8 @@
+//! One shard's packets of a step as [`Row`](crosstap_packet::Row)s: logged as they come, and then sorted.
+
+mod log;
+mod sort;
+mod sorted;
+
+pub use sort::Sorter;
+pub use sorted::{Sorted, SortedRun};
