@@ -38,7 +38,7 @@ impl Row {
     pub const CONTROL: usize = 5;
     /// The time, and the marks above it.
     pub const CLOCK: usize = 6;
-    /// Whatever the row's holder needs beside it. Once rows are sorted, it numbers the [`Extra`] of a row that has one.
+    /// Whatever the row's holder needs beside it.
     pub const NUMBER: usize = 7;
 
     /// Microseconds since the step began.
@@ -46,12 +46,7 @@ impl Row {
     pub const STAMPED: u32 = Row::mark(Marks::TIMESTAMPS);
     /// The marks that a direction is expected to keep.
     pub const STICKY: u32 = Row::mark(Marks::OPTIONS_CUT) | Row::mark(Marks::RESTAMPED);
-    /// Among sorted rows: the first of its direction.
-    pub const HEAD: u32 = 1 << 25;
     pub const V6: u32 = 1 << 29;
-    /// Among sorted rows: its run's previous packet has the same time and the other sender. This restores the order of
-    /// the two directions within a microsecond.
-    pub const TURN: u32 = 1 << 30;
     /// The row has an [`Extra`], which is never [`Extra::NONE`].
     pub const EXTRA: u32 = 1 << 31;
 
@@ -101,6 +96,11 @@ impl Row {
         Flags((self.0[Row::CONTROL] >> 16) as u8)
     }
 
+    #[inline(always)]
+    pub fn ttl(&self) -> u8 {
+        (self.0[Row::CONTROL] >> 24) as u8
+    }
+
     /// `extra` is the row's own, or else [`Extra::NONE`].
     #[inline(always)]
     pub fn segment(&self, extra: &Extra, step_start_us: u64, sender: Side) -> Segment {
@@ -114,7 +114,7 @@ impl Row {
             len: sizes & 0xffff | u32::from(extra.len_high) << 16,
             window: control as u16,
             flags: self.flags(),
-            ttl: (control >> 24) as u8,
+            ttl: self.ttl(),
             sack_start: extra.sack_start,
             sack_end: extra.sack_end,
             mss: extra.mss,

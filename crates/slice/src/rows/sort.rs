@@ -1,29 +1,39 @@
-//! Puts one shard's rows in order: by run, by direction, and then as they came.
+//! Puts one shard's rows in order: by run, by lane, and then as they came. It is a counting sort.
 
 use std::hash::BuildHasher;
 
 use crosstap_packet::{Extra, Packet, Row, prefetch};
-use fearless_simd::{Level, Simd, dispatch};
+use fearless_simd::{Level, dispatch};
 use foldhash::fast::RandomState;
 
+use super::Sorted;
+use super::join::Joined;
 use super::log::{Log, Opening};
-use super::{Sorted, SortedRun};
-use crate::RunIndex;
 
 /// Working memory for sorting one shard after another.
 #[derive(Default)]
 pub struct Sorter {
-    index: RunIndex,
-    runs: Vec<SortedRun>,
-    /// For each opening: twice its run's number, plus one unless it has the run's first sender.
-    directions: Vec<u32>,
-    /// For each direction: how many rows it has, and later where its next one goes.
-    places: Vec<u32>,
-    /// For each run: the time and direction of its latest row that has a tie with the next in the log.
-    latest: Vec<u32>,
-    /// As long as any shard has needed, so that it needs no clearing.
+    joined: Joined,
+    /// For each lane: how many rows it has, then where its next one goes, and so at last where it ends.
+    places: Vec<[u32; Sorted::LANES]>,
+    /// For each run: its latest row that shares a microsecond with the next in the log.
+    latest: Vec<Seen>,
+    /// Each logged row's lane. This and `rows` are as long as any shard has needed, so that they need no clearing.
+    lanes: Vec<u32>,
     rows: Vec<Row>,
-    extras: Vec<Extra>,
+    extras: Vec<(Extra, u32)>,
+}
+
+#[derive(Clone, Copy)]
+struct Seen {
+    time: u32,
+    /// Counted over all runs.
+    lane: u32,
+    tie: u32,
+}
+
+impl Seen {
+    const NEVER: Seen = Seen { time: u32::MAX, lane: 0, tie: 0 };
 }
 
 impl Sorter {
@@ -50,82 +60,68 @@ impl Sorter {
 
     pub(crate) fn sort(&mut self, level: Level, log: &Log) -> Sorted<'_> {
         let packets = log.packets();
-        let len = packets.next_multiple_of(Sorted::LANES);
+        let len = packets + Sorted::PADDING;
         self.rows.resize(self.rows.len().max(len), Row::default());
-        dispatch!(level, simd => self.join(simd, &log.openings));
-        self.count(log);
+        self.lanes.resize(self.rows.len(), 0);
+        self.joined.join(level, &log.openings);
+        dispatch!(level, _ => self.count(log));
         dispatch!(level, _ => self.scatter(log));
-        self.mark_heads(packets..len);
-        self.extras.clone_from(&log.extras);
-        Sorted { runs: &self.runs, rows: &self.rows[..len], packets, extras: &self.extras }
-    }
-
-    /// Makes one run of a key's openings.
-    #[inline(always)]
-    fn join<S: Simd>(&mut self, simd: S, openings: &[Opening]) {
-        let Sorter { index, runs, directions, .. } = self;
-        runs.clear();
-        directions.clear();
-        index.reset(openings.len());
-        for opening @ &Opening { key, key_hash, sender } in openings {
-            prefetch(std::ptr::from_ref(opening).wrapping_add(16));
-            let (hash, new) = (RunIndex::usable(key_hash), runs.len() as u32);
-            let run = index.find_or_add_with(simd, hash, new, |run| runs[run as usize].key.matches(&key));
-            if run == new {
-                runs.push(SortedRun { key, sender, ends: [0; 2] });
-            }
-            directions.push(2 * run + u32::from(sender != runs[run as usize].sender));
+        self.rows[packets..len].fill(Row::default());
+        Sorted {
+            keys: &self.joined.keys,
+            ends: &self.places,
+            rows: &self.rows[..len],
+            packets,
+            extras: &self.extras,
         }
     }
 
-    /// Finds where each direction starts and ends.
+    /// Finds each row's lane, and where each lane starts. This is what fetches the log from memory.
+    #[inline(always)]
     fn count(&mut self, log: &Log) {
         self.places.clear();
-        self.places.resize(2 * self.runs.len(), 0);
-        let (places, directions) = (&mut self.places[..], &self.directions[..]);
-        for row in log.chunks.iter().flatten() {
-            places[directions[row.0[Row::NUMBER] as usize] as usize] += 1;
+        self.places.resize(self.joined.keys.len(), [0; _]);
+        let (places, firsts, mut lanes) =
+            (self.places.as_flattened_mut(), &self.joined.lanes[..], &mut self.lanes[..]);
+        for (at, chunk) in log.chunks.iter().enumerate() {
+            let next = log.chunks.get(at + 1).unwrap_or(chunk).as_ptr();
+            let lanes = lanes.split_off_mut(..chunk.len()).expect("there is one for each row");
+            for (at, (row, lane)) in chunk.iter().zip(lanes).enumerate() {
+                prefetch(next.wrapping_add(at));
+                *lane = firsts[row.0[Row::NUMBER] as usize] + 2 * u32::from(row.ttl() & 1);
+                places[*lane as usize] += 1;
+            }
         }
-        let mut start = 0;
-        for (run, places) in self.runs.iter_mut().zip(places.as_chunks_mut::<2>().0) {
-            run.ends = [start + places[0], start + places[0] + places[1]];
-            (*places, start) = ([start, run.ends[0]], run.ends[1]);
-        }
+        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
     }
 
     #[inline(always)]
     fn scatter(&mut self, log: &Log) {
         self.latest.clear();
-        self.latest.resize(self.runs.len(), u32::MAX);
-        let (places, directions, rows) = (&mut self.places[..], &self.directions[..], &mut self.rows[..]);
-        let (mut extras, mut last_time, mut last_direction) = (0, u32::MAX, 0);
+        self.latest.resize(self.places.len(), Seen::NEVER);
+        self.extras.clear();
+        self.extras.extend(log.extras.iter().map(|&extra| (extra, 0)));
+        let (places, mut lanes, rows) = (self.places.as_flattened_mut(), &self.lanes[..], &mut self.rows[..]);
+        let (mut extras, mut last) = (0, Seen::NEVER);
         for chunk in &log.chunks {
-            for row in chunk {
-                let (time, direction) = (row.time(), directions[row.0[Row::NUMBER] as usize]);
-                let place = &mut places[direction as usize];
+            let lanes = lanes.split_off(..chunk.len()).expect("there is one for each row");
+            for (row, &lane) in chunk.iter().zip(lanes) {
+                let (mut seen, has_extra) = (Seen { time: row.time(), lane, tie: 0 }, row.has(Row::EXTRA));
+                if seen.time == last.time {
+                    std::hint::cold_path();
+                    self.latest[last.lane as usize / Sorted::LANES] = last;
+                    let own = self.latest[lane as usize / Sorted::LANES];
+                    seen.tie = (own.tie + u32::from(lane < own.lane)) * u32::from(own.time == seen.time);
+                    if has_extra {
+                        self.extras[extras as usize].1 = seen.tie;
+                    }
+                }
+                let place = &mut places[lane as usize];
                 let out = &mut rows[std::mem::replace(place, *place + 1) as usize];
                 *out = *row;
-                out.0[Row::NUMBER] = extras;
-                extras += u32::from(row.has(Row::EXTRA));
-                if time == last_time {
-                    self.latest[last_direction as usize / 2] = time << 1 | last_direction & 1;
-                    let is_turn = self.latest[direction as usize / 2] == time << 1 | !direction & 1;
-                    out.0[Row::CLOCK] = row.0[Row::CLOCK] | (Row::TURN * u32::from(is_turn));
-                }
-                (last_time, last_direction) = (time, direction);
+                out.0[Row::NUMBER] = std::hint::select_unpredictable(has_extra, extras, seen.tie);
+                (extras, last) = (extras + u32::from(has_extra), seen);
             }
         }
-    }
-
-    fn mark_heads(&mut self, padding: std::ops::Range<usize>) {
-        let mut start = 0;
-        for &SortedRun { ends: [middle, end], .. } in &self.runs {
-            self.rows[start as usize].0[Row::CLOCK] |= Row::HEAD;
-            self.rows[if middle < end { middle } else { start } as usize].0[Row::CLOCK] |= Row::HEAD;
-            start = end;
-        }
-        let mut empty = Row::default();
-        empty.0[Row::CLOCK] = Row::HEAD;
-        self.rows[padding].fill(empty);
     }
 }

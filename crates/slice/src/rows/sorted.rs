@@ -2,58 +2,52 @@
 
 use crosstap_packet::{Extra, KeyWords, Row, Segment, Side};
 
-/// One shard's packets of a step, by run and direction.
+/// One shard's packets of a step, by run and *lane*.
+///
+/// A run has four lanes: twice the lowest bit of the TTL, plus the sender. So a mirror's two copies of a routed packet
+/// take different lanes.
+///
+/// A row's *tie* restores the order of the lanes within a microsecond: the tap saw a run's packets in the order of
+/// time, tie, lane and position. It is zero in the run's first packet of a microsecond, and grows by one wherever the lane
+/// is lower than that of the run's previous packet.
 #[derive(Clone, Copy)]
 pub struct Sorted<'a> {
-    /// One for each key.
-    pub runs: &'a [SortedRun],
-    /// For one run after another: its first sender's rows in time order, and then the other's. The first row of a
-    /// direction is a [`Row::HEAD`]. After the `packets`, empty heads fill them up to a multiple of [`Self::LANES`].
+    /// One for each run, in the order of their first packets.
+    pub keys: &'a [KeyWords],
+    /// Where each run's lanes end in `rows`. A lane may be empty, but no run is.
+    pub ends: &'a [[u32; Sorted::LANES]],
+    /// One lane after another, each in the tap's order. [`Row::NUMBER`] is the row's place in `extras` if it has
+    /// [`Row::EXTRA`], and else its tie. After the `packets` come [`Self::PADDING`] rows of zeros.
     pub rows: &'a [Row],
     pub packets: usize,
-    /// By the [`Row::NUMBER`] of the rows that have one. In any other row that word means nothing.
-    pub extras: &'a [Extra],
+    /// Each with its row's tie.
+    pub extras: &'a [(Extra, u32)],
 }
 
-#[derive(Clone, Copy, Debug)]
-pub struct SortedRun {
-    pub key: KeyWords,
-    /// Who sent the run's first packet.
-    pub sender: Side,
-    /// Where that sender's rows end, and the other's. They are equal if the other sent nothing.
-    pub ends: [u32; 2],
-}
+impl<'a> Sorted<'a> {
+    pub const LANES: usize = 4;
+    pub const PADDING: usize = 16;
 
-impl Sorted<'_> {
-    pub const LANES: usize = 16;
-
-    /// A row's own, or else [`Extra::NONE`].
+    /// A row's extra, which may be [`Extra::NONE`], and its tie.
     #[inline(always)]
-    pub fn extra(&self, row: &Row) -> &Extra {
-        if row.has(Row::EXTRA) { &self.extras[row.0[Row::NUMBER] as usize] } else { &Extra::NONE }
+    pub fn extra(&self, row: &Row) -> (Extra, u32) {
+        let number = row.0[Row::NUMBER];
+        if row.has(Row::EXTRA) { self.extras[number as usize] } else { (Extra::NONE, number) }
     }
 
-    /// Appends the segments of one run after another, each run's in the order in which the tap saw them.
-    pub fn append_segments(&self, step_start_us: u64, out: &mut Vec<Segment>) {
-        // Within a microsecond a row without a turn goes first. Of two with a turn, the other sender's does.
-        let rank = |row: &Row| row.time() << 1 | u32::from(row.has(Row::TURN));
-        out.reserve(self.packets);
+    /// Each run's key, and its segments in the tap's order. This is plain rather than fast.
+    pub fn runs(self, step_start_us: u64) -> impl Iterator<Item = (&'a KeyWords, Vec<Segment>)> {
         let mut start = 0;
-        for run in self.runs {
-            let [middle, end] = run.ends.map(|end| end as usize);
-            let (mut own, mut other) = (&self.rows[start..middle], &self.rows[middle..end]);
-            let mut sender = run.sender;
-            while let ([row, rest @ ..], [waiting, ..]) = (own, other) {
-                out.push(row.segment(self.extra(row), step_start_us, sender));
-                let goes_on = rest.first().is_some_and(|next| rank(next) < rank(waiting));
-                (own, other, sender) = std::hint::select_unpredictable(
-                    goes_on,
-                    (rest, other, sender),
-                    (other, rest, sender.other()),
-                );
+        self.keys.iter().zip(self.ends).map(move |(key, ends)| {
+            let mut run = Vec::new();
+            for (&end, sender) in ends.iter().zip([Side::Low, Side::High].into_iter().cycle()) {
+                for row in &self.rows[std::mem::replace(&mut start, end as usize)..end as usize] {
+                    let (extra, tie) = self.extra(row);
+                    run.push((row.segment(&extra, step_start_us, sender), tie));
+                }
             }
-            out.extend(own.iter().map(|row| row.segment(self.extra(row), step_start_us, sender)));
-            start = end;
-        }
+            run.sort_by_key(|&(segment, tie)| (segment.time_us, tie));
+            (key, run.into_iter().map(|(segment, _)| segment).collect())
+        })
     }
 }

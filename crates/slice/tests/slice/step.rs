@@ -57,12 +57,7 @@ fn sorted_rows_give_back_each_keys_packets_in_order() {
     let mut sorter = Sorter::default();
     for seed in 0..200 {
         let packets = random_packets(&mut StdRng::seed_from_u64(seed), seed as usize, 7, seed % 4);
-        let (sorted, mut segments, mut start) = (sorter.sort_packets(&packets, 5), Vec::new(), 0);
-        sorted.append_segments(5, &mut segments);
-        let runs = sorted.runs.iter().map(|run| {
-            let end = run.ends[1] as usize;
-            (run.key.flow_key(), segments[std::mem::replace(&mut start, end)..end].to_vec())
-        });
+        let runs = sorter.sort_packets(&packets, 5).runs(5).map(|(key, run)| (key.flow_key(), run));
         assert_eq!(by_key(packets), runs.collect(), "seed {seed}");
     }
 }

@@ -1,0 +1,42 @@
+//! Makes one run of each key's openings.
+
+use crosstap_packet::{KeyWords, prefetch};
+use fearless_simd::{Level, Simd, dispatch};
+
+use super::Sorted;
+use super::log::Opening;
+use crate::RunIndex;
+
+#[derive(Default)]
+pub struct Joined {
+    index: RunIndex,
+    /// The runs' keys, in the order of their first packets.
+    pub keys: Vec<KeyWords>,
+    /// For each opening: its run's number times [`Sorted::LANES`], plus its sender.
+    pub lanes: Vec<u32>,
+}
+
+impl Joined {
+    /// Takes these openings, in place of those that it had.
+    pub fn join(&mut self, level: Level, openings: &[Opening]) {
+        dispatch!(level, simd => self.join_with(simd, openings));
+    }
+
+    #[inline(always)]
+    fn join_with<S: Simd>(&mut self, simd: S, openings: &[Opening]) {
+        const AHEAD: usize = 32;
+        let Joined { index, keys, lanes } = self;
+        keys.clear();
+        lanes.resize(openings.len(), 0);
+        index.reset(openings.len());
+        for (opening @ Opening { key, key_hash, sender }, lane) in openings.iter().zip(lanes) {
+            prefetch(std::ptr::from_ref(opening).wrapping_add(AHEAD));
+            let (hash, new) = (RunIndex::usable(*key_hash), keys.len() as u32);
+            let run = index.find_or_add_with(simd, hash, new, |run| keys[run as usize].matches(key));
+            if run == new {
+                keys.extend_from_slice(std::slice::from_ref(key));
+            }
+            *lane = Sorted::LANES as u32 * run + *sender as u32;
+        }
+    }
+}
