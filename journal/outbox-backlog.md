@@ -7,7 +7,7 @@ After 3 s the second holders joined in with the same files. With less than about
 ## Options
 A time limit on progress would be exact, but the HTTP client does not show an upload's progress, and socket buffers would hide it.
 No limit would let one hung request block a node. One upload at a time would fall behind a sink that takes seconds to answer.
-That leaves adapting, in `cluster/src/node/outbox/`, where the simulator can test it.
+That leaves adapting, in `cluster/src/publish/`, where the simulator can test it.
 
 The simulator's `backlog` test has an outage of 50 s and then 150 s on a shared link. Each cell is the share of the link's bytes that
 became new files, and the outbox at the end over the outbox at the start. The simulated sink loses 2% of its answers, and

@@ -14,4 +14,4 @@ syncs hanging on the leader, every pack file sent to it waited in memory.
 
 **Cost.** A disk that pauses for a second has its pending reads repeated over the network.
 
-**Tests.** Those in `crates/cluster/src/node/fetch.rs` and `crates/node/src/disk.rs`, and `a_log_whose_write_hangs_fails_and_lets_its_node_end`.
+**Tests.** Those in `crates/cluster/src/copies/fetch.rs` and `crates/node/src/disk.rs`, and `a_log_whose_write_hangs_fails_and_lets_its_node_end`.

@@ -21,5 +21,5 @@ The first version could keep dead nodes in an idle cluster for good. A shard tha
 
 **Cost.** `crosstap status` takes up to 0.3 s longer, and 1 s just after a node has died. Each node compares its disk with the state once a second.
 
-**Tests.** `tools/sim/src/replacing.rs`, the tests in `crates/cluster/src/node/census.rs`, and the fault test's `disks-in-turn`.
+**Tests.** `tools/sim/src/replacing.rs`, the tests in `crates/cluster/src/copies/census.rs`, and the fault test's `disks-in-turn`.
 Both of its scenarios passed in both of two runs. They replace each of five and of three disks twice, under 16.9 M packets, and the worst delay was 21.5 s.

@@ -34,9 +34,9 @@ plant "a forgotten gap" cluster/src/worker/coverage.rs 's/report\(tap as TapId, 
 plant "a refused slice is called counted" cluster/src/worker/coverage.rs \
     's/self.ack_states\[tap\].uncounted.insert\(missed.clone\(\)\);//' $silent
 plant "a new feed inherits the old ack state" cluster/src/worker/coverage.rs 's/uncounted: Spans::before\(\*received_us\)/uncounted: Spans::default()/'
-plant "one copy is enough" cluster/src/node/replicate.rs 's/rule.is_met\(&group.holders\)/!group.holders.is_empty()/'
+plant "one copy is enough" cluster/src/copies/replicate.rs 's/rule.is_met\(&group.holders\)/!group.holders.is_empty()/'
 plant "deltas deleted too early" cluster/src/state/apply.rs 's/>= silent_before_us/>= silent_before_us + 9_000_000/'
-plant "each holder names a file its own way" cluster/src/node/outbox/mod.rs \
+plant "each holder names a file its own way" cluster/src/publish/outbox.rs \
     's/(outbox_file\(cx, object.id\).path).clone\(\)/format!("{}{}", cx.me.0, $1)/'
 lag=cluster/src/node/lateness/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
 plant "waiting: only 5 s" $lag 's/> self.max_lag_us;/> 5_000_000;/' $silent

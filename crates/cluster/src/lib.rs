@@ -6,8 +6,9 @@
 //! cluster state alone.
 
 pub mod budget;
+mod commit;
 mod controller;
-mod copy_rule;
+mod copies;
 pub mod node;
 pub mod object;
 pub mod publish;

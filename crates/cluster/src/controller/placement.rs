@@ -149,7 +149,7 @@ mod tests {
 
     /// 24 shards on one node for each letter, which is its site. They were placed while the nodes had `health`.
     fn placed(sites: &str, health: &[Health]) -> ClusterState {
-        let mut cluster = crate::copy_rule::tests::cluster(sites);
+        let mut cluster = crate::copies::rule::tests::cluster(sites);
         (cluster.layout.shards, cluster.shards) = (24, vec![cluster.shards[0].clone(); 24]);
         let changes = changes(&cluster, health);
         apply(&mut cluster, &changes);

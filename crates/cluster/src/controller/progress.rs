@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::node::census::Census;
+use crate::copies::census::Census;
 use crate::state::ClusterState;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::NodeId;

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use super::*;
-use crate::copy_rule::tests::cluster;
+use crate::copies::rule::tests::cluster;
 use crosstap_protocol::messages::{LagReport, LongStep};
 use crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US;
 

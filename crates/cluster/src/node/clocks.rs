@@ -74,7 +74,7 @@ impl NodeClocks {
         Some(Clocks {
             node,
             taps: taps.take(TAPS_PASSED_ON).collect(),
-            node_count: crate::copy_rule::count_nodes(cluster),
+            node_count: crate::copies::rule::count_nodes(cluster),
             position_us: cluster.highest_position_us(),
             awaits_taps: self.is_new(now) && self.taps.len() < expected.count(),
         })

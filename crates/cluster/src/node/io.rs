@@ -157,7 +157,7 @@ pub enum Output {
 }
 
 /// What the parts of a node share while they handle one input.
-pub(super) struct Context {
+pub(crate) struct Context {
     pub me: NodeId,
     pub now: SteadyTime,
     pub cluster: Arc<ClusterState>,

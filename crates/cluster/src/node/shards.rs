@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use crosstap_packet::TapId;
 
-use super::fetch::Fetcher;
 use super::io::{Context, Output};
 use crate::budget::{Smallest, StepSizes};
+use crate::copies::Fetcher;
 use crate::object::Object;
 use crate::settings::Tuning;
 use crate::worker::{AckState, Job, ShardCut, ShardState};

@@ -1,8 +1,8 @@
 //! Describes the cluster as this node sees it.
 
 use super::Node;
-use super::census::Census;
 use super::lateness::deadlines::Lateness;
+use crate::copies::census::Census;
 use crate::state::{ShardMode, Tap};
 use crosstap_conntrack::Period;
 use crosstap_protocol::admin::{Admin, MaxLag};

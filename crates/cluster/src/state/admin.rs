@@ -7,7 +7,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::admin::{Admin, AdminCommand};
 
 use super::*;
-use crate::copy_rule::{CopyRule, holders_where};
+use crate::copies::rule::{CopyRule, holders_where};
 
 /// What a shard's open connections did in this time before its position may be in no summary yet.
 const UNBOOKED_US: u64 = 20 * crosstap_timing::SECOND;

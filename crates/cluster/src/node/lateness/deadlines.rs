@@ -29,7 +29,7 @@ pub(in crate::node) fn start_us(
 }
 
 /// How late a file's records are if it reaches the sink at a given time.
-pub(in crate::node) struct Lateness {
+pub(crate) struct Lateness {
     pub late_records: u64,
     pub worst_delay_us: u64,
 }

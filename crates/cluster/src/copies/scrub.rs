@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::io::{Context, Output, PackId};
+use crate::node::{Context, Output, PackId};
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_timing::{SECOND, SteadyTime};
 
@@ -17,7 +17,7 @@ const BYTES_PER_US: u64 = 8;
 const HUNG_US: u64 = 10 * SECOND;
 
 #[derive(Default)]
-pub(super) struct Scrubber {
+pub(crate) struct Scrubber {
     /// A place in a pack file, and the pack file. The first objects of all files are read before the second ones.
     next: (usize, PackId),
     due: SteadyTime,
@@ -87,7 +87,7 @@ impl Scrubber {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::copy_rule::tests::cluster;
+    use crate::copies::rule::tests::cluster;
     use crate::state::{Delta, ObjectRef};
     use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
 

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use super::fetch::Fetcher;
-use super::io::{Context, Output, PackId, RequestId};
 use super::scrub::Scrubber;
-use crate::copy_rule::{CopyRule, holders_where};
+use crate::copies::rule::{CopyRule, holders_where};
+use crate::node::{Context, Output, PackId, RequestId};
 use crate::object::Object;
 use crate::state::{Command, ObjectRef};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey};
@@ -26,7 +26,7 @@ const STALL_US: u64 = 10 * SECOND;
 const REPAIRS_AT_ONCE: usize = 1024;
 
 #[derive(Default)]
-pub(super) struct Copies {
+pub(crate) struct Copies {
     packs: BTreeMap<PackId, Vec<ObjectKey>>,
     down_since: BTreeMap<NodeId, SteadyTime>,
     next_survey: SteadyTime,
@@ -253,7 +253,7 @@ impl Copies {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::copy_rule::tests::cluster;
+    use crate::copies::rule::tests::cluster;
     use crate::state::ClusterState;
     use crosstap_protocol::ids::ShardId;
 

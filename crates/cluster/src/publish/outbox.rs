@@ -1,16 +1,13 @@
 //! Publishes committed files. A file's name and bytes are fixed by its commit, so it does no harm if both
 //! holders publish it, or one does twice. It leaves the outbox only by an upload to the cluster's present sink.
 
-mod uploads;
-
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use uploads::Uploads;
+use super::uploads::Uploads;
 
-use super::fetch::Fetcher;
-use super::io::{Context, Output, RequestId};
-use super::lateness::deadlines::Lateness;
+use crate::copies::Fetcher;
+use crate::node::{Context, Lateness, Output, RequestId};
 use crate::object::Object;
 use crate::state::{Command, OutboxFile, SinkId};
 use crosstap_protocol::ids::{CommitId, ObjectId};
@@ -19,7 +16,7 @@ use crosstap_timing::{RETRY_US, SteadyTime};
 /// So many files at most are reported and not yet struck off. Each report is a call to the leader, on a link of its own.
 const MAX_REPORTED: usize = 16;
 
-pub(super) struct Outbox {
+pub(crate) struct Outbox {
     /// No further file is read while more than half of this many bytes are being read or uploaded.
     budget_bytes: u64,
     /// The unpublished files that this node holds. Each upload goes through them all, so that must take no look-ups.

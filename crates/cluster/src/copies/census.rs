@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use crate::copy_rule::{CopyRule, holders_where};
+use crate::copies::rule::{CopyRule, holders_where};
 use crate::state::{ClusterState, ObjectRef, ShardMode};
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::{NodeId, ShardId};
@@ -35,7 +35,7 @@ enum Holding {
 
 /// When each node's latest report came.
 #[derive(Default)]
-pub(super) struct Arrivals(BTreeMap<NodeId, SteadyTime>);
+pub(crate) struct Arrivals(BTreeMap<NodeId, SteadyTime>);
 
 impl Arrivals {
     pub fn note(&mut self, node: NodeId, now: SteadyTime) {
@@ -239,7 +239,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::copy_rule::tests::cluster;
+    use crate::copies::rule::tests::cluster;
     use crate::state::Delta;
     use crosstap_protocol::admin::TapSpec;
     use crosstap_protocol::ids::{CommitId, Content, ObjectId};

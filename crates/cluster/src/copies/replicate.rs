@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
-use super::io::{Context, Output, RequestId};
-use crate::copy_rule::CopyRule;
+use crate::copies::rule::CopyRule;
+use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::ObjectRef;
 use crosstap_protocol::ids::{Content, NodeId, ObjectId};
@@ -27,9 +27,9 @@ const CROWD: usize = 3;
 const SLOW_DISK_US: u64 = 20 * SECOND;
 
 /// The nodes whose disks were lately slow or failed, each with the time until which it is the last choice.
-pub(super) type SlowDisks = BTreeMap<NodeId, SteadyTime>;
+pub(crate) type SlowDisks = BTreeMap<NodeId, SteadyTime>;
 
-pub(super) struct Replication {
+pub(crate) struct Replication {
     groups: Vec<Group>,
     attempts: BTreeMap<RequestId, Attempt>,
     started_at: SteadyTime,
@@ -199,7 +199,7 @@ fn is_slow(slow_disks: &SlowDisks, node: NodeId, now: SteadyTime) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::copy_rule::tests::cluster;
+    use crate::copies::rule::tests::cluster;
     use crosstap_protocol::ids::{CommitId, ShardId};
 
     /// Node 0 stores one file.

@@ -11,7 +11,7 @@ const HURRY_US: u64 = 3 * SECOND;
 const HURRY_INTERVAL_US: u64 = SECOND / 2;
 
 #[derive(Default)]
-pub(super) struct CommitTimer {
+pub(crate) struct CommitTimer {
     started_at: Option<SteadyTime>,
     /// When the first change since then was reported.
     changed_at: Option<SteadyTime>,
@@ -20,7 +20,7 @@ pub(super) struct CommitTimer {
 
 /// The settings, and in capture time how far the node's slowest shard has come.
 #[derive(Clone, Copy)]
-pub(super) struct Pace {
+pub(crate) struct Pace {
     pub interval_us: u64,
     pub step_us: u64,
     pub committed_us: u64,

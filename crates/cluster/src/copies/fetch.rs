@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::io::{Context, Output, RequestId};
+use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crosstap_protocol::ids::{NodeId, ObjectId};
 use crosstap_timing::{HEARTBEAT_US, STORE_WAIT_US, SteadyTime};
@@ -11,7 +11,7 @@ use crosstap_timing::{HEARTBEAT_US, STORE_WAIT_US, SteadyTime};
 const READ_BYTES_PER_US: u64 = 20;
 
 #[derive(Default)]
-pub(super) struct Fetcher {
+pub(crate) struct Fetcher {
     wanted: BTreeMap<ObjectId, Want>,
     /// To other nodes. Their links have time limits.
     requests: BTreeMap<RequestId, (ObjectId, NodeId)>,
@@ -148,7 +148,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::copy_rule::tests::cluster;
+    use crate::copies::rule::tests::cluster;
     use crate::state::Delta;
     use crosstap_protocol::ids::{CommitId, Content, ShardId};
     use crosstap_timing::SECOND;

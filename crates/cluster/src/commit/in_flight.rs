@@ -7,8 +7,8 @@ use std::ops::Range;
 use crosstap_conntrack::Schedule;
 use crosstap_export::Chunk;
 
-use super::io::{Context, Output, RequestId};
-use super::replicate::{Replication, SlowDisks};
+use crate::copies::{Replication, SlowDisks};
+use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::settings::Tuning;
 use crate::state::{
@@ -24,7 +24,7 @@ const SLOWEST_BYTES_PER_US: u64 = 20;
 /// A shard with this many deltas is stored whole, or they would pile up for all of a long idle timeout.
 const LONG_CHAIN: usize = 48;
 
-pub(super) struct InFlight {
+pub(crate) struct InFlight {
     pub id: CommitId,
     started_at: SteadyTime,
     /// The size of its objects, once they are known.

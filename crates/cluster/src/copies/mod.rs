@@ -1,0 +1,15 @@
+//! Keeps every delta and unpublished file on two disks.
+//!
+//! [`rule`] says when an object has enough copies. A [`Replication`] makes a commit's first ones, and [`Copies`]
+//! replaces those that are lost. The [`Fetcher`] reads them, and the [`census`] counts them for the operator.
+
+pub(crate) mod census;
+mod fetch;
+mod repair;
+mod replicate;
+pub(crate) mod rule;
+mod scrub;
+
+pub(crate) use fetch::Fetcher;
+pub(crate) use repair::Copies;
+pub(crate) use replicate::{Replication, SlowDisks};

@@ -1,0 +1,321 @@
+//! Decides where a node publishes, and whether it may.
+//!
+//! The cluster state [names the sink](crate::state::StatedSink). But one address can mean different places on two hosts.
+//! So a node first writes a random mark there, and asks the others whether they see it. It does so at its start, after a
+//! move, and when its directory has been remounted. Whatever they answer, it only waits: a mount that caches its reads
+//! looks like a wrong one for a while.
+
+mod agreement;
+#[cfg(test)]
+mod tests;
+
+use std::collections::VecDeque;
+
+pub use agreement::Answer;
+use agreement::{Verdict, judge};
+use crosstap_protocol::ids::NodeId;
+use crosstap_timing::{MILLISECOND, RETRY_US, SECOND, SteadyTime};
+
+use crate::state::{ClusterState, Command, SinkId};
+
+/// How long the others get to read a mark, at first.
+const SHORTEST_ANSWER_US: u64 = 2 * SECOND;
+/// They get longer each time that the answers are late, up to this, since a slow sink is still a sink.
+pub const LONGEST_ANSWER_US: u64 = 30 * SECOND;
+/// The pause between attempts is a quarter of the time since the first, within these bounds.
+const SHORTEST_PAUSE_US: u64 = 50 * MILLISECOND;
+const LONGEST_PAUSE_US: u64 = 500 * MILLISECOND;
+/// Too few answers are usual for this long, while the other nodes start.
+const QUIET_WAIT_US: u64 = 10 * SECOND;
+
+/// What the driver tells a [`SinkCheck`].
+pub enum SinkEvent {
+    /// The sink in this node's configuration file. Due once, at the start.
+    Configured(String),
+    Marked {
+        mark: u64,
+        is_written: bool,
+    },
+    /// There is no answer from a node that is silent, or cannot read its sink.
+    Answered {
+        mark: u64,
+        node: NodeId,
+        answer: Option<Answer>,
+    },
+    /// The directory at the sink's address is no longer the one that took the mark.
+    Swapped,
+}
+
+/// What a [`SinkCheck`] asks of the driver, which answers each `Mark` and `Ask` in bounded time.
+#[derive(Debug, PartialEq)]
+pub enum SinkJob {
+    /// From now on, publish and answer other nodes' questions by this.
+    Use(SinkUse),
+    /// Write this node's mark to the sink in use.
+    Mark { mark: u64 },
+    /// Ask a node whether its sink has this node's mark.
+    Ask { mark: u64, node: NodeId, limit_us: u64 },
+    /// End the process with this error. The node has not booted.
+    Refuse(String),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct SinkUse {
+    pub id: SinkId,
+    pub address: String,
+    /// Whether it is known to be the other nodes' sink. Until then it gets nothing but this node's mark.
+    pub is_shared: bool,
+}
+
+/// Pass it each event and cluster state, call `tick` often, and then carry out what `poll` yields.
+pub(crate) struct SinkCheck {
+    me: NodeId,
+    configured: Option<String>,
+    /// `None` while the configuration contradicts the cluster state.
+    using: Option<SinkUse>,
+    /// It is new for each check, since a copy of the sink has the last one.
+    mark: u64,
+    /// The node is new to the cluster, and has yet to finish an attempt in which no publishing node lacks its mark.
+    is_on_trial: bool,
+    step: Step,
+    began_at: SteadyTime,
+    /// How long the slower of the last write and the last round of questions took.
+    slowest_us: u64,
+    obstacle: Option<String>,
+    jobs: VecDeque<SinkJob>,
+}
+
+enum Step {
+    Idle,
+    Resting {
+        until: SteadyTime,
+    },
+    Marking {
+        since: SteadyTime,
+    },
+    Asking(Round),
+    /// The others see the mark. The node publishes once the cluster state has its address.
+    Stating {
+        due: SteadyTime,
+    },
+}
+
+struct Round {
+    since: SteadyTime,
+    is_marked: bool,
+    awaited: usize,
+    answers: Vec<(NodeId, Answer)>,
+}
+
+impl SinkCheck {
+    /// `first_mark` must be random.
+    pub fn new(me: NodeId, first_mark: u64) -> SinkCheck {
+        SinkCheck {
+            me,
+            configured: None,
+            using: None,
+            mark: first_mark,
+            is_on_trial: false,
+            step: Step::Idle,
+            began_at: SteadyTime::ZERO,
+            slowest_us: 0,
+            obstacle: None,
+            jobs: VecDeque::new(),
+        }
+    }
+
+    pub fn poll(&mut self) -> Option<SinkJob> {
+        self.jobs.pop_front()
+    }
+
+    /// The sink to which the node may publish now.
+    pub fn cleared(&self) -> Option<SinkId> {
+        self.using.as_ref().filter(|using| using.is_shared).map(|using| using.id)
+    }
+
+    /// Why the node publishes nothing, in words for the operator. An outage of the sink is the driver's to report.
+    pub fn obstacle(&self) -> Option<&str> {
+        self.obstacle.as_deref()
+    }
+
+    /// Whether the node may have a wrong sink in its file, and so must get no shards and no vote.
+    pub fn holds_boot(&self) -> bool {
+        self.is_on_trial || (self.using.is_none() && matches!(self.step, Step::Asking(_)))
+    }
+
+    pub fn handle(&mut self, cluster: &ClusterState, now: SteadyTime, event: SinkEvent) {
+        match (event, &mut self.step) {
+            (SinkEvent::Configured(address), _) => {
+                let me = cluster.member(self.me);
+                self.is_on_trial = me.boot_nonce == 0 && cluster.sink.address(&me.spec.name).is_none();
+                self.configured = Some(address);
+                self.handle_state(cluster, now);
+                if self.using.is_none() {
+                    self.ask(cluster, now, false);
+                }
+            }
+            (SinkEvent::Marked { mark, is_written }, &mut Step::Marking { since }) if mark == self.mark => {
+                if is_written || self.is_on_trial {
+                    self.slowest_us = self.slowest_us.max(now - since);
+                    self.ask(cluster, now, is_written);
+                } else {
+                    self.rest(now);
+                }
+            }
+            (SinkEvent::Answered { mark, node, answer }, Step::Asking(round)) if mark == self.mark => {
+                round.awaited -= 1;
+                let answer = answer.filter(|answer| answer.sink == cluster.sink.id());
+                round.answers.extend(answer.map(|answer| (node, answer)));
+                // So a peer that hangs holds nothing up.
+                if round.awaited == 0 || answer.is_some_and(|answer| answer.is_sure && answer.sees_mark) {
+                    self.end_round(cluster, now);
+                }
+            }
+            (SinkEvent::Swapped, _) => {
+                if let Some(SinkUse { id, address, is_shared: true }) = self.using.clone() {
+                    tracing::warn!(
+                        "the sink was remounted or replaced, so the other nodes are asked about it"
+                    );
+                    self.begin(id, address, now);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn handle_state(&mut self, cluster: &ClusterState, now: SteadyTime) {
+        let Some(configured) = &self.configured else { return };
+        let (id, stated) = (cluster.sink.id(), cluster.sink.address(&cluster.member(self.me).spec.name));
+        let address = stated.unwrap_or(configured);
+        let is_contradicted = address != configured && !cluster.sink.is_former(configured);
+        match &mut self.using {
+            Some(using) if using.id == id && using.address == address => {
+                if stated.is_some() && matches!(self.step, Step::Stating { .. }) {
+                    (using.is_shared, self.step) = (true, Step::Idle);
+                    self.jobs.push_back(SinkJob::Use(using.clone()));
+                }
+            }
+            None if is_contradicted => self.set_obstacle(format!(
+                "the configuration names the sink {configured}, but the cluster's is {address}; correct the file, \
+                 or to move the cluster there, run `crosstap admin move-sink`"
+            )),
+            _ => {
+                if address != configured {
+                    tracing::warn!(
+                        "the sink is {address} by `crosstap admin move-sink`; the configuration's {configured} is ignored"
+                    );
+                }
+                self.begin(id, address.into(), now);
+            }
+        }
+    }
+
+    /// Returns a command to propose.
+    pub fn tick(&mut self, now: SteadyTime) -> Option<Command> {
+        match self.step {
+            Step::Resting { until } if now >= until => self.write_mark(now),
+            Step::Stating { due } if now >= due => {
+                self.step = Step::Stating { due: now + RETRY_US };
+                let SinkUse { id, address, .. } = self.using.clone()?;
+                return Some(Command::SinkAddress { sink: id, node: self.me, address });
+            }
+            _ => {}
+        }
+        None
+    }
+
+    fn begin(&mut self, id: SinkId, address: String, now: SteadyTime) {
+        let using = SinkUse { id, address, is_shared: false };
+        self.jobs.push_back(SinkJob::Use(using.clone()));
+        (self.using, self.mark, self.obstacle) = (Some(using), self.mark.wrapping_add(1), None);
+        (self.began_at, self.slowest_us) = (now, 0);
+        self.write_mark(now);
+    }
+
+    /// Each attempt writes the mark again, since a write of an earlier one may have arrived late.
+    fn write_mark(&mut self, now: SteadyTime) {
+        self.step = Step::Marking { since: now };
+        self.jobs.push_back(SinkJob::Mark { mark: self.mark });
+    }
+
+    fn ask(&mut self, cluster: &ClusterState, now: SteadyTime, is_marked: bool) {
+        let (mark, limit_us) =
+            (self.mark, (2 * self.slowest_us).clamp(SHORTEST_ANSWER_US, LONGEST_ANSWER_US));
+        let awaited = self.others(cluster).count();
+        self.jobs.extend(self.others(cluster).map(|node| SinkJob::Ask { mark, node, limit_us }));
+        self.step = Step::Asking(Round { since: now, is_marked, awaited, answers: Vec::new() });
+        if awaited == 0 {
+            self.end_round(cluster, now);
+        }
+    }
+
+    fn others<'a>(&self, cluster: &'a ClusterState) -> impl Iterator<Item = NodeId> + use<'a> {
+        let me = self.me;
+        cluster
+            .nodes()
+            .filter(move |&(node, member)| node != me && cluster.counts_on(member))
+            .map(|(node, _)| node)
+    }
+
+    fn end_round(&mut self, cluster: &ClusterState, now: SteadyTime) {
+        let Step::Asking(Round { since, is_marked, answers, .. }) =
+            std::mem::replace(&mut self.step, Step::Idle)
+        else {
+            return;
+        };
+        let another_publishes = answers.iter().any(|(_, answer)| answer.is_sure);
+        let Some(SinkUse { address, .. }) = &self.using else {
+            // If no node publishes, all may have the new file. They must then run for the operator to move the sink.
+            if another_publishes {
+                self.jobs.extend(self.obstacle.clone().map(SinkJob::Refuse));
+            }
+            return;
+        };
+        self.slowest_us = now - since;
+        let others_up = self.others(cluster).filter(|&node| cluster.member(node).up).count();
+        let verdict = match self.others(cluster).next() {
+            Some(_) => judge(&Vec::from_iter(answers.iter().map(|&(_, answer)| answer)), others_up),
+            None => Verdict::Shared,
+        };
+        self.is_on_trial &= another_publishes && verdict == Verdict::Foreign;
+        match verdict {
+            _ if !(is_marked || self.is_on_trial) => {}
+            Verdict::Shared => {
+                if self.obstacle.take().is_some() {
+                    tracing::info!("the other nodes share the sink {address}");
+                }
+                self.step = Step::Stating { due: now };
+                return self.handle_state(cluster, now);
+            }
+            Verdict::Foreign => {
+                let strangers = answers.iter().filter(|(_, answer)| !answer.sees_mark);
+                let mut names = Vec::from_iter(strangers.map(|&(node, _)| &*cluster.member(node).spec.name));
+                names.sort_unstable();
+                let is_stated = cluster.sink.address(&cluster.member(self.me).spec.name).is_some();
+                self.set_obstacle(format!(
+                    "the sink {address} is not the one that {} can see; mount theirs there, or if the address is \
+                     wrong, correct the configuration and {}",
+                    names.join(", "),
+ if is_stated { "run `crosstap admin move-sink`" } else { "restart this node" }
+                ));
+            }
+            Verdict::Unknown if now - self.began_at > QUIET_WAIT_US => self.set_obstacle(format!(
+                "too few other nodes can say that {address} is their sink; start them, or see their logs"
+            )),
+            Verdict::Unknown => {}
+        }
+        self.rest(now);
+    }
+
+    fn rest(&mut self, now: SteadyTime) {
+        let pause_us = ((now - self.began_at) / 4).clamp(SHORTEST_PAUSE_US, LONGEST_PAUSE_US);
+        self.step = Step::Resting { until: now + pause_us };
+    }
+
+    fn set_obstacle(&mut self, obstacle: String) {
+        if self.obstacle.as_ref() != Some(&obstacle) {
+            tracing::warn!("this node publishes nothing: {obstacle}");
+            self.obstacle = Some(obstacle);
+        }
+    }
+}
