@@ -1,5 +1,6 @@
 //! Turns captured frames into TCP segment summaries.
 
+pub mod batch;
 mod bits;
 mod depths;
 mod fragments;

@@ -23,7 +23,7 @@ use crate::Tracker;
 use crate::table::arena::Place;
 use crate::table::entry::EarlyReasons;
 use crate::table::{Store, is_compact};
-use crate::track::merge::LookUp;
+use crate::track::batch::LookUp;
 use crate::track::state::TrackerState;
 
 const DISTANCE_BYTES: usize = 3;

@@ -6,6 +6,8 @@
 
 mod flood;
 
+use arrayvec::ArrayVec;
+use crosstap_packet::batch::{KeyLanes, KeyPackets, SegmentBatch, TapSegment};
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting, flood_goes_on};
@@ -13,8 +15,8 @@ use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting, flood_g
 use crate::booking::next_line_us;
 use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, only_reason};
 use crate::table::{Moved, Store, in_table, is_compact};
+use crate::track::batch::LookUp;
 use crate::track::dormant::Recall;
-use crate::track::merge::LookUp;
 use crate::track::state::{CloseCause, Emit, TrackerState};
 
 /// The open connections on one key. Nearly always there is one, or none.
@@ -55,9 +57,40 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         siblings
     }
 
+    /// Takes the key's packets in one batch.
+    #[inline(always)]
+    pub fn absorb_packets(&mut self, packets: KeyPackets) {
+        match packets {
+            KeyPackets::Segments(segments) => self.absorb_segments(segments),
+            KeyPackets::Lanes(mut lanes) => self.absorb_merged(&mut lanes),
+        }
+    }
+
+    #[inline(never)]
+    fn absorb_merged(&mut self, lanes: &mut KeyLanes) {
+        let mut chunk = ArrayVec::<_, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
+        lanes.drain(|packet| {
+            if chunk.is_full() {
+                self.absorb_segments(&chunk);
+                chunk.clear();
+            }
+            chunk.push(packet);
+        });
+        self.absorb_segments(&chunk);
+    }
+
+    /// Takes `segments` in time order, and those of equal time in the order given.
+    #[inline(always)]
+    fn absorb_segments(&mut self, segments: &[TapSegment]) {
+        let mut sightings = ArrayVec::<Sighting, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
+        sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
+        sightings.sort_by_key(|(_, segment)| segment.time_us);
+        self.absorb(&sightings);
+    }
+
     /// Takes the key's next segments, in (time, tap, position) order.
     #[inline(always)]
-    pub fn absorb(&mut self, sightings: &[Sighting]) {
+    fn absorb(&mut self, sightings: &[Sighting]) {
         let is_brief = self.slots.is_empty()
             && self.store.absorb_brief((self.key, self.hash), sightings, self.slots, self.state);
         if !is_brief {

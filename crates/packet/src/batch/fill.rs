@@ -1,0 +1,160 @@
+//! Fills a batch from whole segments, and orders lanes whose reader cannot.
+
+use std::hint::select_unpredictable as select;
+
+use super::{Column, Columns, FIRST_SLOT, Lane, SLOTS, SegmentBatch};
+use crate::{FlowKey, Segment, Side, TapId};
+
+/// A batch is full with so many whole segments.
+const MAX_SEGMENTS: usize = 4_096;
+/// Two senders, each with odd and even TTLs.
+const LANES_OF_TAP: usize = 4;
+/// With more runs or lanes than this, one sort is faster than merging them one after the other.
+const MOST_MERGED: usize = 8;
+
+impl SegmentBatch {
+    /// Adds a key from its `runs`: each tap's packets in time order, the taps in order, and at least one packet in all.
+    ///
+    /// False means that the batch is full. `runs` then hold what it has not taken, for a call on the emptied batch.
+    /// It chooses slots by itself, so a reader that stores lanes of its own must not call it on the same batch.
+    #[inline(always)]
+    pub fn push_runs(&mut self, key: &FlowKey, runs: &mut [(TapId, &[Segment])]) -> bool {
+        let packets: usize = runs.iter().map(|(_, items)| items.len()).sum();
+        if packets >= Self::FEWEST_IN_LANES {
+            return self.push_runs_as_lanes(key, runs);
+        }
+        let has_room = self.segments.len() + packets <= MAX_SEGMENTS;
+        if has_room {
+            self.push_segments(
+                key,
+                runs.iter().flat_map(|&(tap, items)| items.iter().map(move |item| (tap, *item))),
+            );
+        }
+        has_room
+    }
+
+    /// As [`push_runs`](Self::push_runs), however few the packets are.
+    #[inline(never)]
+    pub fn push_runs_as_lanes(&mut self, key: &FlowKey, runs: &mut [(TapId, &[Segment])]) -> bool {
+        let packets: usize = runs.iter().map(|(_, items)| items.len()).sum();
+        // Each lane takes a spare slot, and has a packet.
+        let free = SLOTS - FIRST_SLOT - self.used_slots;
+        let room = free.saturating_sub(LANES_OF_TAP * by_tap(runs).count()).max(free / 2);
+        if packets <= room {
+            self.lay_out(key, runs);
+        } else if self.keys.is_empty() {
+            self.lay_out(key, &split_off_earliest(runs, room));
+        }
+        packets <= room
+    }
+
+    #[inline(always)]
+    fn lay_out(&mut self, key: &FlowKey, runs: &[(TapId, &[Segment])]) {
+        let (first, mut order, base_us) = (self.lanes.len(), 0, self.base_us);
+        let (columns, [sort_keys, spare]) = (&mut *self.columns, &mut self.sort_keys);
+        // A word holds one number for each of a tap's lanes, so that they stay in a register.
+        let shift = |item: &Segment| u16::BITS * (item.sender as u32 + 2 * u32::from(item.ttl % 2));
+        sort_keys.clear();
+        let taps = by_tap(runs).count();
+        for own in by_tap(runs) {
+            let (tap, items) = (own[0].0, own.iter().flat_map(|(_, items)| *items));
+            let (counts, mut slots) = (items.map(|item| 1u64 << shift(item)).sum::<u64>(), 0);
+            for (number, sender) in (0..).zip([Side::Low, Side::High, Side::Low, Side::High]) {
+                let (start, len) = (FIRST_SLOT + self.used_slots, (counts >> (u16::BITS * number)) as u16);
+                if len > 0 {
+                    slots |= (start as u64) << (u16::BITS * number);
+                    self.lanes.push(Lane::new(tap, sender, start..start + usize::from(len)));
+                    self.used_slots += usize::from(len) + 1;
+                }
+            }
+            let sorted = sort_keys.len();
+            for (_, items) in own {
+                sort_keys.extend(items.iter().map(|item| {
+                    let slot = usize::from((slots >> shift(item)) as u16);
+                    columns.set_segment(slot, order, item, base_us);
+                    (slots, order) = (slots + (1 << shift(item)), order + 1);
+                    sort_key(columns, slot)
+                }));
+            }
+            if taps <= MOST_MERGED {
+                merge_tail(sort_keys, sorted, spare);
+            }
+        }
+        if taps > 1 {
+            write_ranks(columns, sort_keys);
+        }
+        self.end_lanes(key, first);
+    }
+
+    /// Gives one key's `lanes` their [`Column::Order`], for a reader whose times, taps and positions do not fit one number.
+    /// Until then that column holds numbers below 2^18 that only order the packets of equal time.
+    pub fn rank(&mut self, lanes: &[Lane]) {
+        let (columns, [sort_keys, spare]) = (&mut *self.columns, &mut self.sort_keys);
+        sort_keys.clear();
+        for lane in lanes {
+            let sorted = sort_keys.len();
+            sort_keys.extend((lane.start()..lane.end()).map(|slot| sort_key(columns, slot)));
+            if lanes.len() <= MOST_MERGED {
+                merge_tail(sort_keys, sorted, spare);
+            }
+        }
+        write_ranks(columns, sort_keys);
+    }
+}
+
+/// Joins the runs that carry on at the same tap, so that the batch does not depend on how a capture was divided.
+#[inline(always)]
+fn by_tap<'a, 'b>(runs: &'a [(TapId, &'b [Segment])]) -> impl Iterator<Item = &'a [(TapId, &'b [Segment])]> {
+    runs.chunk_by(|(tap, items), (next_tap, next)| {
+        tap == next_tap && items.last().zip(next.first()).is_some_and(|(a, b)| a.time_us <= b.time_us)
+    })
+}
+
+/// Sorts by time and then by order, and ends in the slot.
+#[inline(always)]
+fn sort_key(columns: &Columns, slot: usize) -> u64 {
+    let [time, order] = [columns.get(Column::Time, slot), columns.get(Column::Order, slot)];
+    u64::from(time) << 32 | u64::from(order << SLOTS.ilog2()) | slot as u64
+}
+
+#[inline(always)]
+fn write_ranks(columns: &mut Columns, sort_keys: &mut [u64]) {
+    // It returns at once if they have been merged.
+    sort_keys.sort_unstable();
+    (0..).zip(&*sort_keys).for_each(|(rank, &key)| columns.set(Column::Order, key as usize % SLOTS, rank));
+}
+
+/// Merges the first `sorted` of `keys` with the others, which ascend too. It has no branch to mispredict.
+#[inline(always)]
+fn merge_tail(keys: &mut [u64], mut sorted: usize, tail: &mut Vec<u64>) {
+    if sorted == 0 {
+        return;
+    }
+    tail.clear();
+    tail.extend_from_slice(&keys[sorted..]);
+    let mut left = tail.len();
+    while sorted > 0 && left > 0 {
+        let (a, b) = (keys[sorted - 1], tail[left - 1]);
+        keys[sorted + left - 1] = select(a > b, a, b);
+        (sorted, left) = (sorted - usize::from(a > b), left - usize::from(a <= b));
+    }
+    keys[..left].copy_from_slice(&tail[..left]);
+}
+
+/// Takes the first `count` packets in (time, tap, position) order out of `runs`, which have more.
+#[cold]
+fn split_off_earliest<'a>(runs: &mut [(TapId, &'a [Segment])], count: usize) -> Vec<(TapId, &'a [Segment])> {
+    let before = |items: &[Segment], time_us: u64| items.partition_point(|item| item.time_us < time_us);
+    let all_before = |time_us| runs.iter().map(|(_, items)| before(items, time_us)).sum::<usize>();
+    // The latest time that has no more than `count` packets before it, found bit by bit.
+    let cut_us = (0..u64::BITS).rev().fold(0, |cut_us: u64, bit| {
+        if all_before(cut_us | 1 << bit) <= count { cut_us | 1 << bit } else { cut_us }
+    });
+    let mut ties = count - all_before(cut_us);
+    Vec::from_iter(runs.iter_mut().map(|(tap, items)| {
+        let earlier = before(items, cut_us);
+        let tied = items[earlier..].iter().take(ties).take_while(|item| item.time_us == cut_us).count();
+        ties -= tied;
+        (*tap, items.split_off(..earlier + tied).expect("it has so many"))
+    }))
+}

@@ -1,0 +1,57 @@
+//! Takes runs as they were sorted. Within one process that is much cheaper than coding slices.
+
+use crosstap_packet::batch::SegmentBatch;
+use crosstap_packet::{FlowKey, Segment, TapId, prefetch, prefetch_bytes};
+
+use super::groups::{Groups, Keys};
+
+/// Covers a short run. The processor's own prefetcher takes over in a long one.
+const RUN_PREFETCH_BYTES: usize = 4 * size_of::<Segment>();
+/// How many keys ahead their runs are fetched.
+const KEYS_AHEAD: usize = 6;
+
+/// Consecutive items of one key at one tap. There is at least one.
+#[derive(Clone, Copy)]
+pub struct PlainRun<'a> {
+    pub tap: TapId,
+    pub key: &'a FlowKey,
+    pub items: &'a [Segment],
+}
+
+/// It carries nothing from step to step but its memory.
+#[derive(Default)]
+pub struct RunReader {
+    groups: Groups,
+}
+
+impl RunReader {
+    /// Gives `take` all packets of the step from `start_us` on, a batch at a time. `runs` are in (tap, position) order.
+    pub fn read(
+        &mut self,
+        start_us: u64,
+        runs: &[PlainRun],
+        keys: Keys,
+        batch: &mut SegmentBatch,
+        mut take: impl FnMut(&mut SegmentBatch),
+    ) {
+        self.groups.find(runs.len(), keys, |run| runs[run].key);
+        batch.clear(start_us);
+        let mut own = Vec::new();
+        for group in 0..self.groups.len() {
+            for PlainRun { key, items, .. } in self.groups.runs(group + KEYS_AHEAD).map(|run| runs[run]) {
+                prefetch(key);
+                prefetch_bytes(items.as_ptr().cast(), size_of_val(items).min(RUN_PREFETCH_BYTES));
+            }
+            own.clear();
+            own.extend(self.groups.runs(group).map(|run| (runs[run].tap, runs[run].items)));
+            while !batch.push_runs(runs[self.groups.first_run(group)].key, &mut own) {
+                batch.hand_over(&mut take);
+            }
+        }
+        batch.hand_over(&mut take);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.groups.memory_bytes()
+    }
+}
