@@ -15,7 +15,7 @@ pub struct Steps {
 
 impl Steps {
     pub fn new(schedule: Schedule) -> Steps {
-        let windows = (schedule.at(0).idle_timeout_us / 2).min(MAX_STEP_US / 2) / WINDOW_US;
+        let windows = (schedule.at(0).idle_timeout_us / 2).min(MAX_STEP_US) / WINDOW_US;
         Steps { grid: Grid::new(windows.max(1) * WINDOW_US), schedule }
     }
 

@@ -100,12 +100,8 @@ impl Flows {
     }
 
     #[inline(always)]
-    fn add_if(
-        &mut self,
-        Parsed { flow, brief, .. }: &Parsed,
-        time_us: u64,
-        takes_new: bool,
-    ) -> Option<Known> {
+    fn add_if(&mut self, packet: &Parsed, time_us: u64, takes_new: bool) -> Option<Known> {
+        let (flow, brief) = (&packet.flow, &packet.brief());
         let last_us = std::mem::replace(&mut self.span_us.get_or_insert((time_us, time_us)).1, time_us);
         self.longest_silence_us = self.longest_silence_us.max(time_us.saturating_sub(last_us));
         if brief.flags().any(Flags::SYN) {

@@ -124,7 +124,7 @@ impl Sample {
                         Known { name: Name::of(&packet.flow), is_stale: false }
                     };
                     sieve.add(Sighted {
-                        segment: packet.brief,
+                        segment: packet.brief(),
                         time_us,
                         name,
                         is_known: known.is_some(),

@@ -56,7 +56,7 @@ fn unique_percent(tap: &CapturedTap) -> u64 {
             if outcome.is_ok()
                 || (outcome == Err(Skip::Tunnel) && deep.parse_into(frame, &mut packet).is_ok())
             {
-                let Parsed { flow, brief, .. } = packet;
+                let (flow, brief) = (packet.flow, packet.brief());
                 let hash =
                     FixedState::default().hash_one((flow, brief.seq(), brief.end, brief.ack, brief.ts_val));
                 if hash.is_multiple_of(stride) {

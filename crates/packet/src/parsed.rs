@@ -4,15 +4,16 @@
 
 use std::hint::select_unpredictable as select;
 
-use crate::{Flags, KeyWords, Marks, Packet, Segment, Side};
+use crate::{Extra, Flags, KeyWords, Marks, Packet, Row, Segment, Side};
 
 /// All of a [`Packet`] but its time.
 #[derive(Clone, Copy, Debug, Default)]
 #[repr(C, align(32))]
 pub struct Parsed {
-    pub brief: Brief,
+    /// Its time is by the caller's own clock.
+    pub row: Row,
     pub flow: Flow,
-    pub options: RareOptions,
+    pub extra: Extra,
 }
 
 /// One direction of a connection.
@@ -25,90 +26,45 @@ pub struct Flow {
     pub ports: u64,
 }
 
-/// The fields that every segment has.
+/// The fields by which a segment is recognised at another tap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(C)]
 pub struct Brief {
     pub ack: u32,
     seq: u32,
     /// The sequence number after its payload.
     pub end: u32,
-    /// By the caller's own clock.
-    pub time: u32,
     pub ts_ecr: u32,
     pub ts_val: u32,
-    /// From the lowest bits up: the window, flags and marks.
-    control: u32,
-    /// From the lowest bits up: the IP ID and the TTL.
-    envelope: u32,
-}
-
-/// The fields that few segments have.
-#[derive(Clone, Copy, Debug, Default)]
-#[repr(C)]
-pub struct RareOptions {
-    sack_start: u32,
-    sack_end: u32,
-    mss: u32,
+    ip_id: u16,
+    ttl: u8,
+    flags: Flags,
+    marks: Marks,
 }
 
 impl Parsed {
     #[inline(always)]
     pub fn packet(&self, time_us: u64) -> Packet {
         let (key, sender) = self.flow.key();
-        Packet { key: key.flow_key(), segment: self.brief.segment(&self.options, time_us, sender) }
+        Packet { key: key.flow_key(), segment: Segment { time_us, sender, ..self.segment() } }
     }
 
-    /// Takes all but the segment's time and sender.
+    #[inline(always)]
+    pub fn brief(&self) -> Brief {
+        let Segment { seq, ack, len, ts_val, ts_ecr, ip_id, ttl, flags, marks, .. } = self.segment();
+        Brief { ack, seq, end: seq.wrapping_add(len), ts_ecr, ts_val, ip_id, ttl, flags, marks }
+    }
+
+    /// Its time and sender mean nothing.
+    #[inline(always)]
+    pub(crate) fn segment(&self) -> Segment {
+        self.row.segment(&self.extra, 0, Side::Low)
+    }
+
+    /// Takes all but the segment's time and sender. The flow must have been set.
     #[inline(always)]
     pub fn set_segment(&mut self, segment: &Segment) {
-        let &Segment { seq, ack, ts_val, ts_ecr, len, sack_start, sack_end, mss, .. } = segment;
-        self.options = RareOptions { sack_start, sack_end, mss: mss.into() };
-        self.brief = Brief {
-            ack,
-            seq,
-            end: seq.wrapping_add(len),
-            time: self.brief.time,
-            ts_ecr,
-            ts_val,
-            control: u32::from(segment.window)
-                | u32::from(segment.flags.0) << 16
-                | u32::from(segment.marks.0) << 24,
-            envelope: u32::from(segment.ip_id) | u32::from(segment.ttl) << 16,
-        };
+        (self.row, self.extra) = Row::new(segment, self.row.time(), self.flow.is_v6());
     }
-
-    /// Replaces a SYN's options. `stamps` count only if it `is_stamped`.
-    #[inline(always)]
-    pub(crate) fn set_offers(&mut self, mss: u16, stamps: u64, is_stamped: bool) {
-        let (stamps, marks) = select(is_stamped, (stamps, u32::from(Marks::TIMESTAMPS.0)), (0, 0));
-        (self.brief.ts_ecr, self.brief.ts_val) = (stamps as u32, (stamps >> 32) as u32);
-        self.brief.control = self.brief.control & 0xff_ffff | marks << 24;
-        self.options.mss = mss.into();
-    }
-
-    /// Takes a segment from the start of its TCP header, and its timestamps as they were sent if it has any.
-    #[inline(always)]
-    pub(crate) fn set_header(&mut self, fields: &[u8; 16], stamps: u64, marks: Marks, envelope: Envelope) {
-        let numbers = u64::from_be_bytes(*fields[4..].first_chunk().expect("they are that long"));
-        let control = u32::from_be_bytes(*fields.last_chunk().expect("they are that long"));
-        let brief = &mut self.brief;
-        (brief.ack, brief.seq) = (numbers as u32, (numbers >> 32) as u32);
-        (brief.ts_ecr, brief.ts_val) = (stamps as u32, (stamps >> 32) as u32);
-        brief.end = brief.seq.wrapping_add(envelope.len);
-        brief.control = control & 0xff_ffff | u32::from(marks.0) << 24;
-        brief.envelope = u32::from(envelope.ip_id) | u32::from(envelope.ttl) << 16;
-        self.options = RareOptions::default();
-    }
-}
-
-/// What a segment's summary holds besides the fields of its TCP header.
-#[derive(Clone, Copy)]
-pub(crate) struct Envelope {
-    /// Payload bytes.
-    pub len: u32,
-    pub ip_id: u16,
-    pub ttl: u8,
 }
 
 impl From<&Packet> for Parsed {
@@ -202,69 +158,32 @@ impl Flow {
 
 impl Brief {
     #[inline(always)]
-    pub fn from_words(words: [u32; 8]) -> Brief {
-        let [ack, seq, end, time, ts_ecr, ts_val, control, envelope] = words;
-        Brief { ack, seq, end, time, ts_ecr, ts_val, control, envelope }
-    }
-
-    #[inline(always)]
     pub fn seq(&self) -> u32 {
         self.seq
     }
 
     #[inline(always)]
     pub fn has_data(&self) -> bool {
-        self.seq() != self.end
-    }
-
-    #[inline(always)]
-    pub fn window(&self) -> u16 {
-        self.control as u16
+        self.seq != self.end
     }
 
     #[inline(always)]
     pub fn flags(&self) -> Flags {
-        Flags((self.control >> 16) as u8)
+        self.flags
     }
 
     #[inline(always)]
     pub fn marks(&self) -> Marks {
-        Marks((self.control >> 24) as u8)
-    }
-
-    #[inline(always)]
-    pub fn add_marks(&mut self, marks: Marks) {
-        self.control |= u32::from(marks.0) << 24;
+        self.marks
     }
 
     #[inline(always)]
     pub fn ip_id(&self) -> u16 {
-        self.envelope as u16
+        self.ip_id
     }
 
     #[inline(always)]
     pub fn ttl(&self) -> u8 {
-        (self.envelope >> 16) as u8
-    }
-
-    #[inline(always)]
-    pub fn segment(&self, options: &RareOptions, time_us: u64, sender: Side) -> Segment {
-        Segment {
-            time_us,
-            seq: self.seq(),
-            ack: self.ack,
-            ts_val: self.ts_val,
-            ts_ecr: self.ts_ecr,
-            len: self.end.wrapping_sub(self.seq()),
-            window: self.window(),
-            flags: self.flags(),
-            ttl: self.ttl(),
-            sack_start: options.sack_start,
-            sack_end: options.sack_end,
-            mss: options.mss as u16,
-            ip_id: self.ip_id(),
-            marks: self.marks(),
-            sender,
-        }
+        self.ttl
     }
 }

@@ -5,13 +5,13 @@
 use std::hint::select_unpredictable as select;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, u8x16, u8x32, u32x4, u32x8, u64x2};
+use fearless_simd::{Level, u8x16, u8x32, u32x8, u64x2};
 
 use crate::ip::protocol;
-use crate::layer::{Layer, Rest};
+use crate::layer::{Layer, Rest, be32};
 use crate::link::link_type;
 use crate::tag::ether_type;
-use crate::{Brief, Flags, Frame, Marks, Parsed, RareOptions, Skip, tcp, tunnel};
+use crate::{Extra, Flags, Frame, Marks, Parsed, Row, Skip, tcp, tunnel};
 
 /// By IP version, for the 16 bytes from the EtherType on: the bits that say TCP and nothing unusual, and their values.
 #[rustfmt::skip]
@@ -28,15 +28,14 @@ const STARTS: [[[u8; 16]; 2]; 2] = [
 
 /// What a frame's IP version and the length of its TCP header say about it.
 #[derive(Clone, Copy)]
-#[repr(C, align(128))]
+#[repr(C, align(32))]
 struct Layout {
     /// The bits that count, of the 32 bytes before TCP.
     addresses: [u32; 8],
-    /// Picks the ID and TTL from the 16 bytes from the EtherType on.
-    envelope: [u8; 16],
-    /// A [`Brief`]'s second half is picked from three places, and then masked and marked.
-    kept: [u32; 4],
-    marks: [u32; 4],
+    /// Picks a row's timestamps from TCP's last 16 bytes, and its IP fields from the 16 bytes from the EtherType on.
+    picks: Picks,
+    /// Makes the payload's length of the IP length, and adds the marks.
+    added: [u32; 8],
     /// For [`Flow::ports`](crate::Flow::ports).
     family: u64,
     /// The bytes of headers that the IP length counts. More than any length if TCP's is too short.
@@ -51,13 +50,20 @@ struct Layout {
 impl Layout {
     const fn new(is_v6: bool, words: u32) -> Layout {
         let (v6, stamped) = (if is_v6 { !0 } else { 0 }, if words == 8 { !0 } else { 0 });
+        let (mut picks, mut at) = ([ZERO; 32], 4 * Row::TS_VAL);
+        while words == 8 && at < 4 * Row::SIZES {
+            picks[at] = at as u8 ^ 3;
+            at += 1;
+        }
+        [picks[16], picks[17], picks[18], picks[19], picks[23]] =
+            if is_v6 { [7, 6, ZERO, ZERO, 9] } else { [5, 4, 7, 6, 10] };
+        let overhead = if words < 5 { u32::MAX } else { 4 * words + (20 & !v6) };
         Layout {
             addresses: [v6, v6, v6, v6, v6, v6, !0, !0],
-            envelope: [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 7, 6, if is_v6 { 9 } else { 10 }, 0],
-            kept: [stamped, stamped, 0xff_ffff, 0xff_0000 | 0xffff & !v6],
-            marks: [0, 0, (Marks::TIMESTAMPS.0 as u32) << 24 & stamped, 0],
+            picks: Picks::new(picks),
+            added: [0, 0, 0, 0, overhead.wrapping_neg(), 0, Row::STAMPED & stamped | Row::V6 & v6, 0],
             family: (is_v6 as u64) << 32,
-            overhead: if words < 5 { u32::MAX } else { 4 * words + (20 & !v6) },
+            overhead,
             checked: stamped,
             expected: if words == 5 { 0 } else { u32::from_ne_bytes(tcp::STAMPS_START) },
             extra_len: (4 * words.saturating_sub(5) + (20 & v6)) as u8,
@@ -75,14 +81,46 @@ const LAYOUTS: [[Layout; 2]; 16] = {
     layouts
 };
 
-/// Of a TCP header's first 16 bytes, and of its last.
-const NUMBERS: [u8; 16] = [11, 10, 9, 8, 7, 6, 5, 4, 7, 6, 5, 4, 0, 0, 0, 0];
-const CONTROL: [u8; 16] = [0, 0, 0, 0, 0, 0, 0, 0, 15, 14, 13, 0, 0, 0, 0, 0];
-const STAMPS: [u8; 16] = [15, 14, 13, 12, 11, 10, 9, 8, 0, 0, 0, 0, 0, 0, 0, 0];
+/// Picks bytes for each half of a vector from the same half of another.
+#[derive(Clone, Copy)]
+#[repr(C)]
+struct Picks {
+    places: [u8; 32],
+    /// Instruction sets differ in what a place out of range gives, so a mask makes the zeros.
+    kept: [u8; 32],
+}
+
+impl Picks {
+    const fn new(places: [u8; 32]) -> Picks {
+        let (mut picks, mut at) = (Picks { places, kept: [!0; _] }, 0);
+        while at < places.len() {
+            if places[at] == ZERO {
+                (picks.places[at], picks.kept[at]) = (0, 0);
+            }
+            at += 1;
+        }
+        picks
+    }
+
+    #[inline(always)]
+    fn from<S: Simd>(&self, bytes: u8x32<S>) -> u32x8<S> {
+        let picked = bytes.swizzle_dyn_within_blocks(u8x32::load_array_ref(bytes.simd, &self.places));
+        (picked & u8x32::load_array_ref(bytes.simd, &self.kept)).bitcast()
+    }
+}
+
+/// Picks no byte.
+const ZERO: u8 = 0x80;
+/// Picks a row's sequence number, ACK, window and flags from TCP's first 16 bytes.
+#[rustfmt::skip]
+const PICKS: Picks = Picks::new([
+    7, 6, 5, 4, 11, 10, 9, 8, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO,
+    ZERO, ZERO, ZERO, ZERO, 15, 14, 13, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO,
+]);
 
 /// Parses TCP in Ethernet, if IP has no options, extensions or fragments and the TCP header was captured whole. Tags and
 /// UDP tunnels may lie between. It also knows UDP that is no tunnel. For any other frame it returns `None`.
-/// Unless it finds a packet, it leaves `out` alone. `time` is for [`Brief::time`]. It reads the tunnels that a default
+/// Unless it finds a packet, it leaves `out` alone. `time` is for [`Row::time`]. It reads the tunnels that a default
 /// [`Parser`](crate::Parser) does.
 #[inline(always)]
 pub fn parse_plain<S: Simd>(
@@ -186,28 +224,25 @@ fn read<S: Simd>(simd: S, data: &[u8], frame_len: u32, time: u32, out: &mut Pars
     let layout = &LAYOUTS[usize::from(fields[12] >> 4)][is_v6];
     let headers = data.get(..54 + usize::from(layout.extra_len))?;
     let ip_len = u32::from(u16::from_be_bytes(*head[16 + 2 * is_v6..].first_chunk()?));
-    let len = ip_len.checked_sub(layout.overhead)?;
     // A longer frame may hold more segments than its IP length says.
-    if frame_len >= ip_len + tcp::MIN_OFFLOADED_LEN {
+    if ip_len < layout.overhead || frame_len >= ip_len + tcp::MIN_OFFLOADED_LEN {
         return None;
     }
 
-    let words = |words: &[u32; 4]| u32x4::load_array_ref(simd, words);
     let addresses: u32x8<S> = u8x32::load_array_ref(simd, addresses.last_chunk()?).bitcast();
     out.flow.addresses = *(addresses & u32x8::load_array_ref(simd, &layout.addresses));
     out.flow.ports = layout.family | u64::from(u32::from_le_bytes(*fields.first_chunk()?));
     let last = headers.last_chunk::<16>()?;
-    let first = pick(load(fields), &NUMBERS) & words(&[!0, !0, !0, 0]);
-    let first =
-        first + u64x2::load_array(simd, [0, u64::from(time) << 32 | u64::from(len)]).bitcast::<u32x4<S>>();
-    let (stamps, control) = (pick(load(last), &STAMPS), pick(load(fields), &CONTROL));
-    let second = words(&[stamps[0], stamps[1], control[2], pick(start, &layout.envelope)[3]]);
-    let second = second & words(&layout.kept) | words(&layout.marks);
-    (out.brief, out.options) = (Brief::from_words(*first.combine(second)), RareOptions::default());
+    let row = PICKS.from(load(fields).combine(load(fields))) | layout.picks.from(load(last).combine(start));
+    (out.row.0, out.extra) = (*(row + u32x8::load_array_ref(simd, &layout.added)), Extra::NONE);
+    out.row.0[Row::CLOCK] = layout.added[Row::CLOCK] | time;
     if u32::from_ne_bytes(*last[4..].first_chunk()?) & layout.checked != layout.expected {
         std::hint::cold_path();
         let options = &headers[tcp_at + 20..];
-        if read_offers(simd, headers.last_chunk()?, options.len() / 4, out).is_none() {
+        let (end, words) = (headers.last_chunk()?, options.len() / 4);
+        let is_syn = out.row.flags().any(Flags::SYN);
+        if if is_syn { read_offers(simd, end, words, out) } else { read_one_block(end, words, out) }.is_none()
+        {
             tcp::replace_options(options, options.len(), out);
         }
     }
@@ -219,7 +254,7 @@ fn read<S: Simd>(simd: S, data: &[u8], frame_len: u32, time: u32, out: &mut Pars
 #[inline(always)]
 fn read_offers<S: Simd>(simd: S, end: &[u8; 32], len: usize, out: &mut Parsed) -> Option<()> {
     use tcp::option::{END, MSS, NOP, SACK_PERMITTED, TIMESTAMPS, WINDOW_SCALE};
-    let first = 8usize.checked_sub(len).filter(|&first| first < 8 && out.brief.flags().any(Flags::SYN))?;
+    let first = 8usize.checked_sub(len).filter(|&first| first < 8)?;
     let words: u32x8<S> = u8x32::load_array_ref(simd, end).bitcast();
     let are = |bytes: [u8; 4]| words.simd_eq(u32::from_le_bytes(bytes));
     let is_scale = (words & 0xff_ffff).simd_eq(u32::from_le_bytes([NOP, WINDOW_SCALE, 3, 0]));
@@ -230,17 +265,40 @@ fn read_offers<S: Simd>(simd: S, end: &[u8; 32], len: usize, out: &mut Parsed) -
     let left = !ignored & 0xfe << first & 0xff;
     let start = left & left.wrapping_neg() & starts & 0x3f;
     let [kind, option_len, high, low] = end.as_chunks().0[first];
-    if (left & !(7 * start) != 0) | ([kind, option_len] != [MSS, 4]) {
+    if (left & !(7 * start) != 0) | ([kind, option_len] != [MSS, 4]) | ([high, low] == [0, 0]) {
         return None;
     }
     let stamps = end[4 * (start | 0x20).trailing_zeros() as usize + 4..].first_chunk()?;
-    out.set_offers(u16::from_be_bytes([high, low]), u64::from_be_bytes(*stamps), start != 0);
+    let (stamps, marks) = select(start != 0, (u64::from_be_bytes(*stamps), Row::STAMPED), (0, 0));
+    set_options(stamps, marks, Extra { mss: u16::from_be_bytes([high, low]), ..Extra::NONE }, out);
+    Some(())
+}
+
+/// Reads options, which are the last so many words of `end`, if they are one SACK block, alone or after timestamps.
+#[inline(always)]
+fn read_one_block(end: &[u8; 32], len: usize, out: &mut Parsed) -> Option<()> {
+    use tcp::option::{NOP, SACK};
+    let is_stamped = (len == 6) & (end[8..12] == tcp::STAMPS_START);
+    if (end[20..24] != [NOP, NOP, SACK, 10]) | !(is_stamped | (len == 3)) {
+        return None;
+    }
+    let (sack_start, sack_end) = (be32(end, 24), be32(end, 28));
+    let is_below_ack =
+        out.row.flags().any(Flags::ACK) & ((sack_start.wrapping_sub(out.row.0[Row::ACK]) as i32) < 0);
+    let marks = select(is_below_ack, Marks::SACK | Marks::DSACK, Marks::SACK);
+    let extra = Extra { sack_start, sack_end, marks, ..Extra::NONE };
+    let (stamps, marks) =
+        select(is_stamped, (u64::from_be_bytes(*end[12..].first_chunk()?), Row::STAMPED), (0, 0));
+    set_options(stamps, marks, extra, out);
     Some(())
 }
 
 #[inline(always)]
-fn pick<S: Simd>(bytes: u8x16<S>, places: &[u8; 16]) -> u32x4<S> {
-    bytes.swizzle_dyn_within_blocks(u8x16::load_array_ref(bytes.simd, places)).bitcast()
+fn set_options(stamps: u64, marks: u32, extra: Extra, out: &mut Parsed) {
+    let Row(row) = &mut out.row;
+    (row[Row::TS_VAL], row[Row::TS_ECR]) = ((stamps >> 32) as u32, stamps as u32);
+    row[Row::CLOCK] = row[Row::CLOCK] & !Row::STAMPED | marks | Row::EXTRA;
+    out.extra = extra;
 }
 
 /// Every set of vector instructions that this processor has, so that tests can try them all.

@@ -85,6 +85,16 @@ impl Row {
         self.0[Row::CLOCK] & Row::TIME
     }
 
+    #[inline(always)]
+    pub fn set_time(&mut self, time: u32) {
+        self.0[Row::CLOCK] = self.0[Row::CLOCK] & !Row::TIME | time & Row::TIME;
+    }
+
+    #[inline(always)]
+    pub fn mark_restamped(&mut self) {
+        self.0[Row::CLOCK] |= Row::mark(Marks::RESTAMPED);
+    }
+
     /// Whether any of these bits of [`CLOCK`](Self::CLOCK) is set.
     #[inline(always)]
     pub fn has(&self, bits: u32) -> bool {

@@ -3,9 +3,8 @@
 use std::hint::select_unpredictable;
 
 use crate::ip::{Addresses, Datagram};
-use crate::layer::be32;
-use crate::parsed::Envelope;
-use crate::{Flags, Flow, Marks, Parsed, RareOptions, Segment, Side, Skip};
+use crate::layer::{be16, be32};
+use crate::{Flags, Flow, Marks, Parsed, Segment, Skip};
 
 const FIXED_LEN: usize = 20;
 /// No padding or usual trailer is this long, and no segment of a bulk transfer is shorter.
@@ -45,18 +44,28 @@ pub(crate) fn read(datagram: &Datagram<'_>, trailer: &mut Trailer, out: &mut Par
         }
         Addresses::V6(bytes) => Flow::new(bytes, ports(fields), true),
     };
-    let envelope = Envelope { len, ip_id: datagram.id, ttl: datagram.ttl };
+    let mut segment = Segment {
+        seq: be32(fields, 4),
+        ack: be32(fields, 8),
+        flags: Flags(fields[13]),
+        window: be16(fields, 14),
+        len,
+        ip_id: datagram.id,
+        ttl: datagram.ttl,
+        ..Segment::default()
+    };
     let Some(header) = rest.data.get(..header_len) else {
-        out.set_header(fields, 0, Marks(0), envelope);
+        out.set_segment(&segment);
         replace_options(rest.skip(FIXED_LEN).data, header_len - FIXED_LEN, out);
         return Ok(());
     };
     // Nearly every segment has no options, or timestamps. No predictor can guess which, so the two share a path.
     let last: &[u8; 12] = header.last_chunk().expect("a header is longer");
     let is_stamped = (header_len == FIXED_LEN + last.len()) & (last[..4] == STAMPS_START);
-    let stamps = u64::from_be_bytes(*last.last_chunk().expect("they come last"));
-    let marks = Marks(Marks::TIMESTAMPS.0 * u8::from(is_stamped));
-    out.set_header(fields, select_unpredictable(is_stamped, stamps, 0), marks, envelope);
+    (segment.ts_val, segment.ts_ecr) =
+        select_unpredictable(is_stamped, (be32(last, 4), be32(last, 8)), (0, 0));
+    segment.marks = Marks(Marks::TIMESTAMPS.0 * u8::from(is_stamped));
+    out.set_segment(&segment);
     if header_len != FIXED_LEN + last.len() * usize::from(is_stamped) {
         replace_options(&header[FIXED_LEN..], header_len - FIXED_LEN, out);
     }
@@ -109,8 +118,7 @@ fn ports(fields: &Fields) -> [u8; 4] {
 
 #[inline(never)]
 pub(crate) fn replace_options(captured: &[u8], len: usize, out: &mut Parsed) {
-    let bare = out.brief.segment(&RareOptions::default(), 0, Side::Low);
-    let mut segment = Segment { ts_val: 0, ts_ecr: 0, marks: Marks(0), ..bare };
+    let mut segment = Segment { ts_val: 0, ts_ecr: 0, marks: Marks(0), ..out.segment() };
     read_options(captured, len, &mut segment);
     out.set_segment(&segment);
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use crosstap_packet::{Brief, Flags, Flow};
+use crosstap_packet::{Flags, Flow, Parsed};
 use crosstap_timing::{MILLISECOND, SECOND};
 
 /// Traffic is steady once it has gone on for `STEADY_US` with no pause longer than `PAUSE_US`.
@@ -193,27 +193,32 @@ impl Default for Activity {
 
 impl Activity {
     #[cfg(test)]
-    fn handle_packet(&mut self, packet: &crosstap_packet::Parsed, time_us: u64) {
-        self.note(Activity::connection(&packet.flow), &packet.brief, time_us);
+    fn handle_packet(&mut self, packet: &Parsed, time_us: u64) {
+        self.note(Activity::connection(&packet.flow), packet, time_us);
     }
 
     /// The same for both directions.
     #[inline(always)]
-    pub fn connection(flow: &Flow) -> u32 {
+    pub fn connection(flow: &Flow) -> u8 {
         let (addresses, ports) = (flow.addresses, flow.ports as u32);
         let mix = |word: u32| word.wrapping_mul(0x9e37_79b9);
         let addresses = mix(addresses.into_iter().fold(0, u32::wrapping_add));
-        mix((addresses ^ addresses >> 16).wrapping_add(ports >> 16).wrapping_add(ports & 0xffff)) >> 24
+        (mix((addresses ^ addresses >> 16).wrapping_add(ports >> 16).wrapping_add(ports & 0xffff)) >> 24)
+            as u8
     }
 
     #[inline(always)]
-    pub fn note(&mut self, connection: u32, packet: &Brief, time_us: u64) {
-        let only_acknowledges =
-            !packet.flags().any(Flags::SYN | Flags::FIN | Flags::RST) & !packet.has_data();
-        let closes = packet.flags().any(Flags::FIN | Flags::RST);
-        let opens = packet.flags().any(Flags::SYN) & !closes;
-        let place = connection << 2 | u32::from(opens) << 1 | u32::from(only_acknowledges);
-        self.0[place as usize % (4 * CONNECTIONS)] = time_us << 1 | u64::from(closes);
+    pub fn note(&mut self, connection: u8, packet: &Parsed, time_us: u64) {
+        // By the flags FIN, SYN and RST, and above them a bit for data: which note it is, and its lowest bit.
+        const NOTES: [[u8; 2]; 16] = {
+            let mut notes = [[0, 1]; 16];
+            let syn = Flags::SYN.0 as usize;
+            (notes[0], notes[8], notes[syn], notes[8 | syn]) = ([1, 0], [0, 0], [2, 0], [2, 0]);
+            notes
+        };
+        let brief = packet.brief();
+        let [note, closes] = NOTES[usize::from(brief.flags().0 & 7) | usize::from(brief.has_data()) << 3];
+        self.0[4 * usize::from(connection) + usize::from(note % 4)] = (time_us << 1) + u64::from(closes);
     }
 
     /// Each one's last time, and whether it is closed.
@@ -230,7 +235,7 @@ impl Activity {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_packet::{FlowKey, Packet, Parsed, Segment};
+    use crosstap_packet::{FlowKey, Packet, Segment};
 
     use super::*;
 

@@ -1,6 +1,5 @@
 //! Finds a run's number by the hash of its key.
 
-use crosstap_packet::prefetch_far;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x8};
 
@@ -42,16 +41,10 @@ impl RunIndex {
         self.buckets.resize(buckets, Bucket::default());
     }
 
-    /// Whether it must be [`reset`](Self::reset) and filled again before it takes more than `len` runs.
+    /// The bits of a slot that hold a number.
     #[inline(always)]
-    pub(crate) fn is_full(&self, len: usize) -> bool {
-        len >= self.buckets.len() * LOAD
-    }
-
-    #[inline(always)]
-    pub(crate) fn reader(&self) -> Reader<'_> {
-        assert!(!self.buckets.is_empty());
-        Reader { buckets: &self.buckets, numbers: (self.buckets.len() * SLOTS - 1) as u32 }
+    fn numbers(&self) -> u32 {
+        (self.buckets.len() * SLOTS - 1) as u32
     }
 
     /// The first run with this hash that `matches`. If there is none, `new` is entered, which must be below the number
@@ -71,14 +64,14 @@ impl RunIndex {
         matches: impl Fn(u32) -> bool,
     ) -> u32 {
         self.find(simd, hash, matches).unwrap_or_else(|(bucket, slot)| {
-            self.buckets[bucket].0[slot] = self.reader().tag(hash) | new;
+            self.buckets[bucket].0[slot] = self.tag(hash) | new;
             new
         })
     }
 
     /// The first run with this hash that `matches`, or else the bucket and the slot for it.
     #[inline(always)]
-    pub(crate) fn find<S: Simd>(
+    fn find<S: Simd>(
         &self,
         simd: S,
         hash: u32,
@@ -87,8 +80,8 @@ impl RunIndex {
         let mut at = hash as usize;
         loop {
             at &= self.buckets.len() - 1;
-            let (reader, Bucket(slots)) = (self.reader(), &self.buckets[at]);
-            let (tag, mut candidates) = (reader.tag(hash), reader.candidates(simd, slots, hash));
+            let Bucket(slots) = &self.buckets[at];
+            let (tag, mut candidates) = (self.tag(hash), self.candidates(simd, slots, hash));
             while candidates != 0 {
                 let number = slots[candidates.trailing_zeros() as usize % SLOTS] ^ tag;
                 if matches(number) {
@@ -103,44 +96,15 @@ impl RunIndex {
             at += 1;
         }
     }
-}
-
-/// Keeps the table's bounds in registers for a loop.
-pub(crate) struct Reader<'a> {
-    buckets: &'a [Bucket],
-    /// The bits of a slot that hold a number.
-    numbers: u32,
-}
-
-impl Reader<'_> {
-    /// Starts fetching the hash's bucket.
-    #[inline(always)]
-    pub fn fetch(&self, hash: u32) {
-        prefetch_far(self.bucket(hash));
-    }
-
-    /// The run that probably has this hash, if one does. Otherwise the first, which stays in the cache.
-    #[inline(always)]
-    pub fn guess<S: Simd>(&self, simd: S, hash: u32) -> u32 {
-        let slots = self.bucket(hash);
-        let number =
-            slots[self.candidates(simd, slots, hash).trailing_zeros() as usize % SLOTS] ^ self.tag(hash);
-        std::hint::select_unpredictable(number <= self.numbers, number, 0)
-    }
-
-    #[inline(always)]
-    fn bucket(&self, hash: u32) -> &[u32; SLOTS] {
-        &self.buckets[hash as usize & (self.buckets.len() - 1)].0
-    }
 
     #[inline(always)]
     fn tag(&self, hash: u32) -> u32 {
-        hash & !self.numbers
+        hash & !self.numbers()
     }
 
     /// A bit for each slot with the hash's tag.
     #[inline(always)]
     fn candidates<S: Simd>(&self, simd: S, slots: &[u32; SLOTS], hash: u32) -> u32 {
-        (u32x8::load_array_ref(simd, slots) ^ hash).simd_le(self.numbers).to_bitmask() as u32
+        (u32x8::load_array_ref(simd, slots) ^ hash).simd_le(self.numbers()).to_bitmask() as u32
     }
 }

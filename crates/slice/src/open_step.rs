@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crosstap_packet::{Marks, Parsed};
+use crosstap_packet::Parsed;
 
 use crate::{ClosedStep, Grid, Sharding, SortedRuns, StepSize, StepSorter};
 
@@ -141,7 +141,7 @@ pub(crate) trait Fill: Cutter {
     fn accept_late_or_in_later_window(&mut self, stamp_us: u64) {
         let time_us = stamp_us.max(self.open_step().end_us.saturating_sub(1)).max(self.earliest_us());
         if time_us > stamp_us {
-            self.next_place().brief.add_marks(Marks::RESTAMPED);
+            self.next_place().row.mark_restamped();
         }
         if time_us >= self.open_step().window_end_us {
             let packet = *self.next_place();

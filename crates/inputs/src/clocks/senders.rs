@@ -19,7 +19,7 @@ impl Senders {
     pub fn lead_us(&mut self, frame: &Frame, time_us: u64) -> Option<i64> {
         let mut packet = Parsed::default();
         self.parser.walk_into(frame, &mut packet).ok()?;
-        let ts_val = packet.brief.marks().any(Marks::TIMESTAMPS).then_some(packet.brief.ts_val)?;
+        let ts_val = packet.brief().marks().any(Marks::TIMESTAMPS).then_some(packet.brief().ts_val)?;
         let before = self.seen.insert(packet.flow, (time_us, ts_val));
         if self.seen.len() == MAX_DIRECTIONS {
             self.seen.clear();

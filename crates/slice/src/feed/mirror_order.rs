@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use crosstap_packet::{Erspan, Marks, MirrorSession, Parsed};
+use crosstap_packet::{Erspan, MirrorSession, Parsed};
 use crosstap_timing::MILLISECOND;
 
 use super::switch_clock::{Reading, SwitchClock};
@@ -176,7 +176,7 @@ impl Counter {
         let distance = number.abs_diff(numbers.highest);
         // The network may deliver a frame twice.
         let content =
-            |frame: &Held| frame.packet.map(|packet| (packet.flow, packet.brief.seq(), packet.brief.ack));
+            |frame: &Held| frame.packet.map(|packet| (packet.flow, packet.brief().seq(), packet.brief().ack));
         let is_free = || match self.held.binary_search_by_key(&number, |held| held.number) {
             Ok(at) => content(&self.held[at]) == content(frame),
             Err(_) => numbers.released.is_none_or(|(released, _)| released < number),
@@ -241,7 +241,7 @@ impl Counter {
                 frame.lost_since_us = Some(last_us);
             }
             if let Some(packet) = frame.packet.as_mut().filter(|_| frame.is_restamped) {
-                packet.brief.add_marks(Marks::RESTAMPED);
+                packet.row.mark_restamped();
             }
             out.push(frame);
         }

@@ -8,7 +8,7 @@ use std::num::NonZeroU16;
 use std::ops::Range;
 
 use crosstap_packet::{
-    BusiestTunnels, Erspan, Frame, Marks, Parsed, Parser, Skip, SkipCounts, Stations, Wrapping, tunnel_ends,
+    BusiestTunnels, Erspan, Frame, Parsed, Parser, Skip, SkipCounts, Stations, Wrapping, tunnel_ends,
 };
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
@@ -209,10 +209,10 @@ impl<C: Cutter> Feed<C> {
                 self.darkness.pass_frames(last_us);
             }
             for packet in &places[..taken] {
-                each(packet, origin_us.wrapping_add(packet.brief.time.into()));
+                each(packet, origin_us.wrapping_add(packet.row.time().into()));
             }
             if let Some(last) = places[..taken].last() {
-                let last_us = origin_us.wrapping_add(last.brief.time.into());
+                let last_us = origin_us.wrapping_add(last.row.time().into());
                 self.counters.packets += taken as u64;
                 self.batcher.open_step().accept_many(taken, last_us);
             }
@@ -295,7 +295,7 @@ impl<C: Cutter> Feed<C> {
                 self.stations.note(frame.data);
                 if restamped {
                     self.counters.restamped += 1;
-                    packet.brief.add_marks(Marks::RESTAMPED);
+                    packet.row.mark_restamped();
                 }
             }
             Err(skip) => self.count_skip(skip, time_us),

@@ -39,7 +39,7 @@ impl TunnelWatch {
         self.was_busy = None;
         let dark_us = self.darkness.handle_frame(time_us, packet.is_some(), &self.activity);
         if let Some(packet) = packet {
-            self.activity.note(Activity::connection(&packet.flow), &packet.brief, time_us);
+            self.activity.note(Activity::connection(&packet.flow), packet, time_us);
             self.is_mirror = wrapping == Wrapping::Mirror;
         }
         dark_us

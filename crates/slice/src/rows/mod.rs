@@ -2,8 +2,11 @@
 
 mod join;
 mod log;
+mod segments;
 mod sort;
 mod sorted;
 
+pub use log::{Log, Opening};
+pub use segments::SortedRuns;
 pub use sort::Sorter;
 pub use sorted::Sorted;

@@ -111,7 +111,7 @@ impl Sorter {
                     std::hint::cold_path();
                     self.latest[last.lane as usize / Sorted::LANES] = last;
                     let own = self.latest[lane as usize / Sorted::LANES];
-                    seen.tie = (own.tie + u32::from(lane < own.lane)) * u32::from(own.time == seen.time);
+                    seen.tie = (own.tie + u32::from(lane <= own.lane)) * u32::from(own.time == seen.time);
                     if has_extra {
                         self.extras[extras as usize].1 = seen.tie;
                     }

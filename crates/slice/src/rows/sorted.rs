@@ -8,8 +8,8 @@ use crosstap_packet::{Extra, KeyWords, Row, Segment, Side};
 /// take different lanes.
 ///
 /// A row's *tie* restores the order of the lanes within a microsecond: the tap saw a run's packets in the order of
-/// time, tie, lane and position. It is zero in the run's first packet of a microsecond, and grows by one wherever the lane
-/// is lower than that of the run's previous packet.
+/// time, tie and lane. It is zero in the run's first packet of a microsecond, and grows by one wherever the lane
+/// is no higher than that of the run's previous packet.
 #[derive(Clone, Copy)]
 pub struct Sorted<'a> {
     /// One for each run, in the order of their first packets.

@@ -1,0 +1,193 @@
+//! Finds each packet's shard and opening.
+//!
+//! Directions are kept in a direct-mapped *cache*, not a table. A miss only makes one more opening, and sorting joins a
+//! key's openings anyway. So the hash needs no secret: flows that are chosen to collide cost no more than new ones.
+
+use crosstap_packet::{Flags, Flow, FlowKey, Parsed, Side, prefetch_far, set_bits};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x8};
+
+use super::group::{Each, GROUP_PACKETS, Group, Route};
+use super::logs::Logs;
+use crate::Sharding;
+use crate::darkness::Activity;
+use crate::rows::Opening;
+
+/// The cache grows to keep so many lines for each direction that a step enters.
+const LINES_EACH: usize = 2;
+const MIN_LINES: usize = 16;
+/// These take 64 MiB.
+const MAX_LINES: usize = 1 << 20;
+/// Steps are counted in the bits that [`Flow::ports`] leaves free.
+const ONE_STEP: u64 = 1 << 33;
+
+pub struct Directions {
+    sharding: Sharding,
+    /// A power of two of them.
+    lines: Vec<Line>,
+    /// Lines of other steps match nothing, so the cache needs no clearing.
+    step: u64,
+    /// How many directions this step has entered, not counting those of a SYN or RST.
+    entered: usize,
+    openings: Box<Each<Opening>>,
+}
+
+#[derive(Clone, Copy, Default)]
+#[repr(C, align(64))]
+struct Line {
+    /// With the step added to its ports.
+    flow: Flow,
+    route: Route,
+    hash: u32,
+    /// The place in its group of the packet that entered it.
+    first: u8,
+}
+
+impl Line {
+    #[inline(always)]
+    fn holds<S: Simd>(&self, simd: S, flow: &Flow, step: u64) -> bool {
+        let own = u32x8::load_array_ref(simd, &self.flow.addresses);
+        let unequal = own.simd_ne(u32x8::load_array_ref(simd, &flow.addresses)).to_bitmask();
+        unequal | (self.flow.ports ^ flow.ports ^ step) == 0
+    }
+}
+
+/// Few packets follow a SYN or RST. So those all share one line, and a flood of them leaves the others alone.
+#[inline(always)]
+fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
+    const ODD: [u64; 2] = [0x9e37_79b9_7f4a_7c15, 0xd1b5_4a32_d192_ed03];
+    let pair = |at: usize| u64::from(flow.addresses[at]) | u64::from(flow.addresses[at + 1]) << 32;
+    let (first, second) = (pair(0).wrapping_add(pair(2)) ^ flow.ports, pair(4).wrapping_add(pair(6)));
+    let product = u128::from(first ^ ODD[0]) * u128::from(second ^ ODD[1]);
+    let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(ODD[0]) >> 32;
+    std::hint::select_unpredictable(row.flags().any(Flags::SYN | Flags::RST), 0, hash as u32)
+}
+
+impl Directions {
+    pub const BYTES_EACH: usize = LINES_EACH * size_of::<Line>();
+
+    pub fn new(sharding: Sharding) -> Directions {
+        let opening = Opening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
+        let lines = vec![Line::default(); MIN_LINES];
+        Directions { sharding, lines, step: ONE_STEP, entered: 0, openings: Box::new([opening; _]) }
+    }
+
+    /// The memory that this step's directions need.
+    #[inline(always)]
+    pub fn bytes(&self) -> usize {
+        self.needed_lines() * size_of::<Line>()
+    }
+
+    #[inline(always)]
+    fn needed_lines(&self) -> usize {
+        MAX_LINES.min(LINES_EACH * self.entered)
+    }
+
+    /// Forgets the step. It gives memory back if an earlier step needed far more.
+    pub fn restart(&mut self) {
+        if self.lines.len() > MIN_LINES.max(4 * self.needed_lines()) {
+            self.lines = vec![Line::default(); self.lines.len() / 2];
+        }
+        (self.step, self.entered) = (self.step.wrapping_add(ONE_STEP), 0);
+        if self.step == 0 {
+            self.shrink();
+        }
+    }
+
+    /// Between steps, frees the cache.
+    pub fn shrink(&mut self) {
+        (self.lines, self.step) = (vec![Line::default(); MIN_LINES], ONE_STEP);
+    }
+
+    /// Sets the group's hashes, and starts fetching their lines.
+    #[inline(always)]
+    pub fn hash(&self, group: &mut Group) {
+        let (lines, last) = (self.lines.as_ptr(), self.lines.len() - 1);
+        for at in group.places() {
+            group.hashes[at] = hash(&group.packets[at]);
+            prefetch_far(lines.wrapping_add(group.hashes[at] as usize & last));
+        }
+    }
+
+    /// Sets the routes of a group that has been hashed, and logs the openings that this takes.
+    pub fn find(&mut self, level: Level, group: &mut Group, logs: &mut Logs) {
+        let missed = dispatch!(level, simd => self.look_up(simd, group));
+        if missed == 0 {
+            return;
+        }
+        let new = dispatch!(level, simd => self.enter(simd, group, missed));
+        dispatch!(level, _ => self.open(group, new, logs));
+        for at in set_bits(missed & !(new[0] | new[1])) {
+            let first = group.routes[at % GROUP_PACKETS].opening as usize;
+            group.routes[at % GROUP_PACKETS] = group.routes[first % GROUP_PACKETS];
+        }
+        if self.needed_lines() > self.lines.len() {
+            self.grow();
+        }
+    }
+
+    /// Returns the packets that it has not found. It has no branch, so its loads overlap.
+    #[inline(always)]
+    fn look_up<S: Simd>(&self, simd: S, group: &mut Group) -> u64 {
+        let (last, step, mut missed) = (self.lines.len() - 1, self.step, 0);
+        let lines = &self.lines[..=last];
+        for at in group.places().rev() {
+            let line = &lines[group.hashes[at] as usize & last];
+            group.routes[at] = line.route;
+            missed = 2 * missed + u64::from(!line.holds(simd, &group.packets[at].flow, step));
+        }
+        missed
+    }
+
+    /// Gives lines to the `missed` packets. Returns those that are the first of their direction, by IP version. The
+    /// others get that packet's place for their opening.
+    #[inline(always)]
+    fn enter<S: Simd>(&mut self, simd: S, group: &mut Group, missed: u64) -> [u64; 2] {
+        let (last, step, mut new, mut v6) = (self.lines.len() - 1, self.step, 0, 0);
+        let lines = &mut self.lines[..=last];
+        for at in set_bits(missed).map(|at| at % GROUP_PACKETS) {
+            let (flow, hash) = (&group.packets[at].flow, group.hashes[at]);
+            let line = &mut lines[hash as usize & last];
+            // The line may hold a direction that the look-up did not find only if this loop has entered it.
+            let is_new = !line.holds(simd, flow, step);
+            line.first = std::hint::select_unpredictable(is_new, at as u8, line.first);
+            (line.flow, line.hash) = (Flow { ports: flow.ports | step, ..*flow }, hash);
+            group.routes[at].opening = line.first.into();
+            (new, v6) = (new | u64::from(is_new) << at, v6 | u64::from(flow.is_v6()) << at);
+        }
+        [new & !v6, new & v6]
+    }
+
+    /// Each IP version has a loop without branches, in which the keyed hashes' long chains of steps overlap.
+    #[inline(always)]
+    fn open(&mut self, group: &mut Group, [v4, v6]: [u64; 2], logs: &mut Logs) {
+        self.assign_shards(group, v4, false);
+        self.assign_shards(group, v6, true);
+        let last = self.lines.len() - 1;
+        for at in set_bits(v4 | v6).map(|at| at % GROUP_PACKETS) {
+            let (route, hash) = (&mut group.routes[at], group.hashes[at]);
+            *route = Route { opening: logs.open(route.shard, &self.openings[at]), ..*route };
+            self.lines[hash as usize & last].route = *route;
+            self.entered += usize::from(hash != 0);
+        }
+    }
+
+    #[inline(always)]
+    fn assign_shards(&mut self, group: &mut Group, packets: u64, is_v6: bool) {
+        for at in set_bits(packets).map(|at| at % GROUP_PACKETS) {
+            let flow = &group.packets[at].flow;
+            let (key, sender) = flow.key_as(is_v6);
+            let (shard, key_hash) = self.sharding.shard_and_hash(&key, is_v6);
+            self.openings[at] = Opening { key, key_hash, sender };
+            group.routes[at] = Route { opening: 0, shard, connection: Activity::connection(flow) };
+        }
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        let len = self.needed_lines().next_power_of_two();
+        for line in std::mem::replace(&mut self.lines, vec![Line::default(); len]) {
+            self.lines[line.hash as usize % len] = line;
+        }
+    }
+}
