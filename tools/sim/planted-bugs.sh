@@ -47,13 +47,13 @@ plant "waiting: any closed link means a dead agent" $lag 's/now - lag.heard_at <
 plant "waiting: one node may give up a tap" $monitor 's/is_most\(backers.count\(\)\)/true/' $silent
 plant "evictions go uncounted" cluster/src/worker/counters.rs 's/self.totals.evicted_records \+= [^;]*;//'
 plant "waiting: a give-up goes on after the tap is back" $lag 's/if is_overdue \|\| report.hung_up/if tap.given_up_us > 0 || is_overdue || report.hung_up/' $silent
-plant "a record is called ambiguous" cluster/src/worker/shard.rs \
+plant "a record is called ambiguous" cluster/src/worker/output.rs \
     's/self.counters.count\(record\);/let record = &mut record.clone(); if record.first_seen_us % 500 == 0 { record.partial_reasons.insert(crosstap_record::PartialReason::Ambiguous) } $&/'
 worker=cluster/src/worker/mod.rs schedule=conntrack/src/schedule.rs dormant=conntrack/src/checkpoint/dormant.rs
 plant "settings: each node changes when it hears" $worker \
-    's/self.schedule = schedule;.*?Overtaken\);\s*\}/let from_us = self.shards.values().map(|shard| shard.position_us).max().unwrap_or(0); self.schedule.change(crosstap_conntrack::Period { from_us, ..schedule.latest() });/s' $resuming
+    's/self.schedule = Arc::new\(schedule\);.*?Overtaken\);\s*\}/let from_us = self.shards.values().map(|shard| shard.position_us).max().unwrap_or(0); Arc::make_mut(&mut self.schedule).change(crosstap_conntrack::Period { from_us, ..schedule.latest() });/s' $resuming
 plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts_us\)//' $resuming
-plant "settings: a worker that is past a change goes on" $worker 's/return self.emit\(Outcome::Overtaken\);//' $resuming
+plant "settings: a worker that is past a change goes on" $worker 's/self.emit\(Outcome::Overtaken\);//' $resuming
 plant "settings: a longer timeout revives what has expired" $schedule 's/\.max\(earlier_us\)//' $resuming
 plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
     's/self.settings.schedule.silent_before_us\(delta.position_us\)/(delta.position_us + 1).saturating_sub(self.settings.schedule.latest().idle_timeout_us)/' $resuming
@@ -63,6 +63,6 @@ plant "resuming: a gap in the silence is forgotten" conntrack/src/track/dormant/
 plant "resuming: an eviction marks no later piece" conntrack/src/track/dormant/eviction.rs 's/seen_us.end > 0 &&/false &&/' $resuming
 plant "booking: a failover loses what was booked" conntrack/src/checkpoint/coding.rs 's/out.extend_from_slice\(baseline\);//'
 plant "booking: no sweep" conntrack/src/track/expiry.rs 's/if next_line_us\(state.horizon_us\) <= horizon_us/if false/' $resuming
-plant "booking: a node's minutes begin a second late" cluster/src/worker/shard.rs \
+plant "booking: a node's minutes begin a second late" cluster/src/worker/output.rs \
     's/self.exporter.book\(booking\)/self.exporter.book(&Booking { time_us: booking.time_us - 1_000_000, ..booking.clone() })/'
 exit $status

@@ -1,7 +1,7 @@
 //! The cluster's logic, free of clocks and I/O. Drivers and the simulator run this same code.
 //!
 //! A [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer) sends slices to the nodes and keeps them until
-//! they are acknowledged. A [`node::Node`] passes them to its [`worker::Worker`]s, stores what those produce
+//! they are acknowledged. A [`node::Node`] passes them to its [`worker::Workers`], stores what those produce
 //! on two disks, and proposes it to the [`state::ClusterState`]. Acks and exported files follow from the
 //! cluster state alone.
 

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
-use crosstap_cluster::worker::{Inspector, Scan, Scanned, Worker};
+use crosstap_cluster::worker::{Inspection, Inspector, Scan, Scanned};
 use crosstap_connections::{ANSWER_TIME, Answer, MAX_ROWS_PER_NODE, Question, ShardAnswer};
 use crosstap_export::Labels;
 use crosstap_net::Link;
@@ -18,7 +18,6 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::listener::Services;
 use crate::replica::Replica;
-use crate::workers::Task;
 
 const MAX_QUESTION_BYTES: usize = 64 << 10;
 /// Further questions wait for their turn, within their time.
@@ -44,14 +43,13 @@ async fn answer(question: Question, services: &Services, deadline: Instant) -> A
     let [matches, to_join] = [question.rows.min(MAX_ROWS_PER_NODE), MAX_ROWS_PER_NODE].map(Room::new);
     let query = Arc::new(Query { question, matches, to_join });
     let (sender, mut finished) = mpsc::unbounded_channel();
-    for worker in services.workers.get().into_iter().flatten() {
-        let search = Search {
+    if let Some(workers) = services.workers.get() {
+        workers.search(|scan| Search {
             query: query.clone(),
-            scan: Scan::default(),
+            scan,
             found: BTreeMap::new(),
             finished: sender.clone(),
-        };
-        _ = worker.send(Task::Search(Box::new(search)));
+        });
     }
     drop(sender);
     let mut shards = Vec::new();
@@ -97,7 +95,7 @@ async fn await_earlier_pieces(
     state.wait_for(is_published).await.ok().map(drop)
 }
 
-/// What all workers share of one question.
+/// What all searches share of one question.
 struct Query {
     question: Question,
     matches: Room,
@@ -125,29 +123,33 @@ impl Room {
     }
 }
 
-/// One worker's share of a question.
+/// One question, for some of the shards.
 pub struct Search {
     query: Arc<Query>,
-    scan: Scan,
+    pub scan: Scan,
     /// In the shard that is being scanned. A connection that is shown again replaces itself.
     found: BTreeMap<(FlowKey, u8), Record>,
     finished: mpsc::UnboundedSender<ShardAnswer>,
 }
 
 impl Search {
-    /// Scans a bounded part of one shard. Returns false once it is finished, or nobody waits for it.
-    pub fn go_on(&mut self, worker: &mut Worker) -> bool {
-        let mut part = Part { query: &self.query, labels: &worker.labels(), found: &mut self.found };
-        match worker.inspect(&mut self.scan, &mut part) {
-            None => return false,
-            Some(Scanned::Part) => {}
-            Some(Scanned::Void) => self.found.clear(),
-            Some(Scanned::Whole { shard, position_us }) => {
+    /// Scans a bounded part of one shard. Returns false once nobody waits for it.
+    pub fn go_on(&mut self, inspection: &mut Inspection) -> bool {
+        let mut part =
+            Part { query: &self.query, labels: &inspection.labels.clone(), found: &mut self.found };
+        match inspection.run(&mut self.scan, &mut part) {
+            Scanned::Part => {}
+            Scanned::Void => self.forget_shard(),
+            Scanned::Whole { shard, position_us } => {
                 let records = std::mem::take(&mut self.found).into_values().collect();
                 _ = self.finished.send(ShardAnswer { shard, position_us, records });
             }
         }
         !self.finished.is_closed()
+    }
+
+    pub fn forget_shard(&mut self) {
+        self.found.clear();
     }
 }
 

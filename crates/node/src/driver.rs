@@ -27,7 +27,7 @@ use crate::listener::Services;
 use crate::pack::Pack;
 use crate::reports::Reporter;
 use crate::sink::NodeSink;
-use crate::workers::Task;
+use crate::workers::Threads;
 
 const TICK: Duration = Duration::from_micros(crosstap_timing::TICK_US);
 
@@ -38,7 +38,7 @@ pub struct Driver {
 
     pub clock: HostClock,
     pub services: Services,
-    pub workers: Vec<std::sync::mpsc::Sender<Task>>,
+    pub workers: std::sync::Arc<Threads>,
     pub peers: Peers,
     /// Links of their own, since a slow sink's answers must hold up no fetch.
     pub witnesses: Peers,
@@ -132,9 +132,7 @@ impl Driver {
         let mut garbage = Vec::new();
         while let Some(output) = self.node.poll() {
             match output {
-                Output::ToWorker { worker, job } => {
-                    self.workers[worker].send(Task::Job(job)).expect("workers outlive the driver")
-                }
+                Output::ToWorker(job) => self.workers.handle(job),
                 Output::ToTap { link, message } => {
                     if self.taps.get(&link).is_some_and(|tap| tap.try_send(message).is_err()) {
                         self.taps.remove(&link);

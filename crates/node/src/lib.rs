@@ -43,7 +43,7 @@ use crosstap_cluster::node::{Input, Node};
 use crosstap_cluster::publish::SinkEvent;
 use crosstap_cluster::settings::Tuning;
 use crosstap_cluster::state::StoredState;
-use crosstap_cluster::worker::Worker;
+use crosstap_cluster::worker::Workers;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Founding, Machine};
 use crosstap_export::PrefixGroups;
@@ -184,11 +184,8 @@ async fn join_and_serve(
     };
     held.push(Input::Sink(SinkEvent::Configured(plain_address(&options.config.sink))));
 
-    let workers = (0..tuning.workers).map(|index| {
-        let budget_bytes = tuning.commit_bytes() as usize / tuning.workers;
-        workers::spawn(index, Worker::new(&cluster, hash_key, budget_bytes), services.node.clone())
-    });
-    let workers: Vec<_> = workers.collect::<Result<_, _>>()?;
+    let workers = Workers::new(&cluster, hash_key, &tuning);
+    let workers = Arc::new(workers::Threads::spawn(tuning.workers, workers, services.node.clone())?);
     services.workers.get_or_init(|| workers.clone());
     tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
     tokio::spawn(left_sinks::watch(name.clone(), marker_name(&hash_key), consensus.state()));

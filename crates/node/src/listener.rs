@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, OnceLock, mpsc};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use crosstap_cluster::node::LinkId;
@@ -18,7 +18,7 @@ use crate::quota::{Limits, Quota};
 use crate::replica::Replica;
 use crate::sink::NodeSink;
 use crate::stripes::Joiner;
-use crate::workers::Task;
+use crate::workers::Threads;
 use crate::{admin, connections, copies, reports, tap_link};
 
 /// How many TLS handshakes may be under way, with one host and with all. Each ends within 5 s.
@@ -37,7 +37,7 @@ pub struct Services {
     pub founder: Arc<Founder>,
     pub joiner: Arc<Mutex<Joiner>>,
     /// Set once the node has joined the cluster.
-    pub workers: Arc<OnceLock<Vec<mpsc::Sender<Task>>>>,
+    pub workers: Arc<OnceLock<Arc<Threads>>>,
 }
 
 pub async fn accept(listener: TcpListener, services: Services) {

@@ -1,126 +1,197 @@
-//! One thread for each worker.
+//! The worker threads, which share one [`Workers`].
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::mpsc::{self, TryRecvError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::worker::{Job, Outcome, Worker};
+use crosstap_cluster::worker::{Inspection, Job, NextPart, Outcome, Scan, Scratch, Task, Workers};
 
 use crate::connections::Search;
 use crate::handle::Handle;
 
-/// Free memory goes back to the system when a worker's tables have shrunk by this, and by a quarter.
+/// Free memory goes back to the system when the tables have shrunk by this, and by a quarter.
 const RETURNED_AT_ONCE_BYTES: u64 = 8 << 20;
-
-/// A job that takes longer than this is logged.
-const SLOW_JOB: Duration = Duration::from_millis(50);
 
 /// While there is analysis to do, it gets this many times as long as the searches.
 const WORK_PER_SEARCH: u32 = 3;
 
-pub enum Task {
-    Job(Job),
-    Search(Box<Search>),
+/// The threads end when this is dropped.
+pub struct Threads(Arc<Shared>);
+
+struct Shared {
+    state: Mutex<State>,
+    /// Wakes one idle thread at a time. That one wakes the next if it leaves work behind.
+    has_work: Condvar,
+    node: Handle,
 }
 
-/// The thread ends when all senders are dropped.
-pub fn spawn(index: usize, mut worker: Worker, node: Handle) -> io::Result<mpsc::Sender<Task>> {
-    let (sender, tasks) = mpsc::channel();
-    std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
-        let mut peak_table_bytes = 0;
-        let mut searches = Searches::default();
-        loop {
-            let task = match tasks.try_recv() {
-                Ok(task) => Some(task),
-                Err(TryRecvError::Empty)
-                    if searches.share(&mut worker, |worker| work(worker, index, &node)) =>
-                {
-                    None
-                }
-                Err(_) => match tasks.recv() {
-                    Ok(task) => Some(task),
-                    Err(_) => return,
-                },
-            };
-            match task {
-                Some(Task::Job(job)) => handle(&mut worker, job),
-                Some(Task::Search(search)) => searches.waiting.push_back(search),
-                None => {}
-            }
-            while let Some(done) = worker.poll() {
-                if let Outcome::Progress(progress) = &done.outcome {
-                    return_memory(&mut peak_table_bytes, progress.load.table_bytes);
-                }
-                node.input(Input::FromWorker { worker: index, done });
-            }
-        }
-    })?;
-    Ok(sender)
+struct State {
+    workers: Workers,
+    searches: Searches,
+    peak_table_bytes: u64,
+    /// How often the tables have shrunk much. Each thread has memory of its own to return then.
+    shrinkages: u64,
+    is_stopping: bool,
 }
 
-/// The searches for open connections, which take turns with the analysis while no job waits.
+/// The searches for open connections, which take turns with the analysis.
 #[derive(Default)]
 struct Searches {
-    waiting: VecDeque<Box<Search>>,
-    /// The time that each has had since the first of them came.
-    searched: Duration,
-    worked: Duration,
+    waiting: VecDeque<Search>,
+    /// How long the analysis may run before it gives way to them again.
+    owed_to_work: Duration,
+}
+
+impl Threads {
+    pub fn spawn(count: usize, workers: Workers, node: Handle) -> io::Result<Threads> {
+        let state = State {
+            workers,
+            searches: Searches::default(),
+            shrinkages: 0,
+            peak_table_bytes: 0,
+            is_stopping: false,
+        };
+        let threads = Threads(Arc::new(Shared { state: Mutex::new(state), has_work: Condvar::new(), node }));
+        for index in 0..count {
+            let shared = threads.0.clone();
+            std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || shared.run(index))?;
+        }
+        Ok(threads)
+    }
+
+    pub fn handle(&self, job: Job) {
+        let mut state = self.0.lock();
+        state.workers.handle(job);
+        self.0.unlock(state);
+    }
+
+    /// Starts a search of all shards, in parts that `search` makes.
+    pub fn search(&self, search: impl FnMut(Scan) -> Search) {
+        let mut state = self.0.lock();
+        let scans = state.workers.scans();
+        state.searches.waiting.extend(scans.into_iter().map(search));
+        self.0.unlock(state);
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.lock().is_stopping = true;
+        self.0.has_work.notify_all();
+    }
+}
+
+impl Shared {
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("a panic under the lock ends the process")
+    }
+
+    fn unlock(&self, mut state: MutexGuard<State>) {
+        self.tell_node(&mut state);
+        let has_work = state.workers.has_work() || !state.searches.waiting.is_empty();
+        drop(state);
+        if has_work {
+            self.has_work.notify_one();
+        }
+    }
+
+    /// This happens under the lock, so that the node gets all outcomes in order.
+    fn tell_node(&self, state: &mut State) {
+        while let Some(done) = state.workers.poll() {
+            if let Outcome::Progress(progress) = &done.outcome
+                && state.have_tables_shrunk(progress.load.table_bytes)
+            {
+                state.shrinkages += 1;
+                self.has_work.notify_all();
+            }
+            self.node.input(Input::FromWorker(done));
+        }
+    }
+
+    fn run(&self, index: usize) {
+        let (mut scratch, mut shrinkages) = (Scratch::default(), 0);
+        let mut state = self.lock();
+        while !state.is_stopping {
+            self.tell_node(&mut state);
+            let State { workers, searches, .. } = &mut *state;
+            state = if let Some((search, inspection)) = searches.next_part(workers) {
+                self.run_search(state, search, inspection)
+            } else if std::mem::replace(&mut shrinkages, state.shrinkages) < state.shrinkages {
+                self.unlock(state);
+                // By itself the allocator returns memory only while it is busy, which it may not be after a burst.
+                crosstap_memory::return_spare_memory();
+                self.lock()
+            } else if let Some(task) = state.workers.next_task() {
+                self.unlock(state);
+                self.run_task(index, task, &mut scratch)
+            } else {
+                self.tell_node(&mut state);
+                self.has_work.wait(state).expect("a panic under the lock ends the process")
+            };
+        }
+    }
+
+    fn run_task(&self, worker: usize, task: Task, scratch: &mut Scratch) -> MutexGuard<'_, State> {
+        let (step, began) = (task.large_step(), Instant::now());
+        let is_large = step.is_some();
+        if is_large {
+            self.node.input(Input::LargeStep { worker, step });
+        }
+        let finished = task.run(scratch);
+        if is_large {
+            self.node.input(Input::LargeStep { worker, step: None });
+        }
+        let took_us = began.elapsed().as_micros() as u64;
+        let mut state = self.lock();
+        state.workers.finish(finished, took_us);
+        state.searches.owed_to_work = state.searches.owed_to_work.saturating_sub(began.elapsed());
+        state
+    }
+
+    fn run_search(
+        &self,
+        state: MutexGuard<State>,
+        mut search: Search,
+        mut inspection: Inspection,
+    ) -> MutexGuard<'_, State> {
+        // Time that the analysis has no use for is not held against the searches.
+        let (delays_work, began) = (state.workers.has_work(), Instant::now());
+        self.unlock(state);
+        let is_wanted = search.go_on(&mut inspection);
+        let mut state = self.lock();
+        state.workers.finish_part(&search.scan, inspection);
+        state.searches.owed_to_work += began.elapsed() * WORK_PER_SEARCH * u32::from(delays_work);
+        state.searches.waiting.extend(is_wanted.then_some(search));
+        state
+    }
+}
+
+impl State {
+    fn have_tables_shrunk(&mut self, table_bytes: u64) -> bool {
+        let peak_bytes = self.peak_table_bytes.max(table_bytes);
+        let have_shrunk = peak_bytes - table_bytes > RETURNED_AT_ONCE_BYTES.max(peak_bytes / 4);
+        self.peak_table_bytes = if have_shrunk { table_bytes } else { peak_bytes };
+        have_shrunk
+    }
 }
 
 impl Searches {
-    /// Calls `work`, or takes one search a part further. Returns false if there was nothing to do.
-    fn share(&mut self, worker: &mut Worker, work: impl FnOnce(&mut Worker) -> bool) -> bool {
-        let Some(search) = self.waiting.front_mut() else {
-            (self.searched, self.worked) = Default::default();
-            return work(worker);
-        };
-        let began = Instant::now();
-        let is_works_turn = self.worked < self.searched * WORK_PER_SEARCH;
-        if is_works_turn && work(worker) {
-            self.worked += began.elapsed();
-            return true;
+    /// The first search that can go on, unless it is the turn of the analysis.
+    fn next_part(&mut self, workers: &mut Workers) -> Option<(Search, Inspection)> {
+        if !self.owed_to_work.is_zero() && workers.has_work() {
+            return None;
         }
-        if search.go_on(worker) {
-            self.waiting.rotate_left(1);
-        } else {
-            self.waiting.pop_front();
+        let mut at = 0;
+        loop {
+            let search = self.waiting.get_mut(at)?;
+            match workers.next_part(&mut search.scan) {
+                NextPart::Ready(inspection) => return self.waiting.remove(at).zip(Some(inspection)),
+                NextPart::Later => at += 1,
+                NextPart::Void => search.forget_shard(),
+                NextPart::Finished => drop(self.waiting.remove(at)),
+            }
         }
-        // Time that the analysis had no use for is not held against the searches.
-        if !is_works_turn {
-            self.searched += began.elapsed();
-        }
-        true
-    }
-}
-
-fn work(worker: &mut Worker, index: usize, node: &Handle) -> bool {
-    let Some(step) = worker.next_large_step() else { return worker.work() };
-    node.input(Input::LargeStep { worker: index, step: Some(step) });
-    let has_worked = worker.work();
-    node.input(Input::LargeStep { worker: index, step: None });
-    has_worked
-}
-
-fn handle(worker: &mut Worker, job: Job) {
-    let kind = match job {
-        Job::Cut { .. } => "cut",
-        Job::Seal { .. } => "seal",
-        _ => "other",
-    };
-    let began = Instant::now();
-    worker.handle(job);
-    if began.elapsed() > SLOW_JOB {
-        tracing::debug!(kind, ms = began.elapsed().as_millis(), "slow job");
-    }
-}
-
-/// By itself the allocator returns memory only while it is busy, which it may not be after a burst.
-fn return_memory(peak_table_bytes: &mut u64, table_bytes: u64) {
-    *peak_table_bytes = table_bytes.max(*peak_table_bytes);
-    if *peak_table_bytes - table_bytes > RETURNED_AT_ONCE_BYTES.max(*peak_table_bytes / 4) {
-        crosstap_memory::return_spare_memory();
-        *peak_table_bytes = table_bytes;
     }
 }

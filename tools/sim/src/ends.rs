@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_cluster::state::ClusterState;
-use crosstap_cluster::worker::{Job, Worker};
+use crosstap_cluster::worker::{Job, Task, Workers};
 use crosstap_protocol::ids::{Content, ObjectId, ShardId};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,10 +23,10 @@ pub struct Ends {
     cut: Vec<(ObjectId, ShardId, BTreeSet<End>)>,
 }
 
-/// The same for one worker, since it loaded each shard.
+/// The same for one node's workers, since they loaded each shard.
 #[derive(Default)]
 pub struct WorkersEnds {
-    /// Where the input ends, while all taps that the worker knows have ended.
+    /// Where the input ends, while all taps that the workers know have ended.
     known_us: Option<u64>,
     /// A shard may have gone past that with the slices of a tap that has been retired since, and then ends where it stands.
     has_retired_tap: bool,
@@ -62,22 +62,17 @@ impl WorkersEnds {
         }
     }
 
-    /// Runs `work`. A shard that ends while its worker knows of a running tap is not noted, and so differs from the reference.
-    pub fn watch(
-        &mut self,
-        worker: &mut Worker,
-        step_us: u64,
-        work: impl FnOnce(&mut Worker) -> bool,
-    ) -> bool {
-        let Some(known_us) = self.known_us else { return work(worker) };
+    /// Takes the next task. A shard that ends while its workers know of a running tap is not noted, and so differs from the reference.
+    pub fn next_task(&mut self, worker: &mut Workers, step_us: u64) -> Option<Task> {
+        let Some(known_us) = self.known_us else { return worker.next_task() };
         let before: BTreeMap<_, _> = worker.ended_shards().collect();
-        let has_worked = work(worker);
+        let task = worker.next_task();
         for (shard, position_us) in worker.ended_shards().filter(|(shard, _)| !before.contains_key(shard)) {
             let is_past = self.has_retired_tap && position_us >= known_us + step_us;
             let at_us = if is_past { position_us } else { known_us };
             self.reached.entry(shard).or_default().insert(End { position_us: position_us.max(at_us), at_us });
         }
-        has_worked
+        task
     }
 }
 
@@ -90,12 +85,16 @@ mod tests {
 
     #[test]
     fn records_that_were_closed_at_an_end_which_their_shard_never_reached_are_wrong() {
-        let scenario = Scenario::from_seed(1_860_614);
-        let workload = Workload::new(&scenario);
-        let mut world = World::new(&scenario, &workload, false);
-        world.run().unwrap();
-        check::promises(&mut world).unwrap();
-        world.ends = Ends::default();
-        assert!(matches!(check::promises(&mut world), Err(Violation::SilentlyWrong(_))));
+        let needs_its_ends = |seed| {
+            let scenario = Scenario { seed, ..Scenario::from_seed(1_860_614) };
+            let workload = Workload::new(&scenario);
+            let mut world = World::new(&scenario, &workload, false);
+            world.run().unwrap();
+            check::promises(&mut world).unwrap();
+            world.ends = Ends::default();
+            matches!(check::promises(&mut world), Err(Violation::SilentlyWrong(_)))
+        };
+        // Whether any shard reaches an early end is the race, so it is run with several timings.
+        assert!((1_860_614..1_860_654).any(needs_its_ends));
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use crosstap_cluster::node::{Input, Node, Output, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::{SinkEvent, SinkUse};
-use crosstap_cluster::worker::{Job, Outcome, Worker};
+use crosstap_cluster::worker::Job;
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::ToNode;
@@ -14,12 +14,11 @@ use crosstap_timing::MILLISECOND;
 use rand::Rng;
 
 use crate::disk::{Call, Disk, is_intact};
-use crate::ends::WorkersEnds;
 use crate::links::{Inbound, Stream};
 use crate::marks::FIRST_SINK;
 use crate::network::Party;
+use crate::processor::{Speed, Threads};
 use crate::sink::Upload;
-use crate::workload::HASH_KEY;
 use crate::world::{Event, World};
 
 const TICK_US: u64 = 50 * MILLISECOND;
@@ -33,8 +32,7 @@ pub struct Host {
     pub process: Option<Process>,
     pub disk: Disk,
     pub inbound: Inbound,
-    /// How long a worker takes to cut a commit, for each byte of its deltas. All its other work takes no time.
-    pub cut_us_per_byte: f64,
+    pub speed: Speed,
     /// The disk as it was some time ago.
     pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
 }
@@ -42,7 +40,7 @@ pub struct Host {
 pub struct Process {
     pub node: Node,
     clock: HostClock,
-    workers: Vec<Thread>,
+    workers: Threads,
     inbox: BTreeMap<(u64, u64), Input>,
     posted: u64,
     next_tick_us: u64,
@@ -52,13 +50,6 @@ pub struct Process {
     pub leader: Option<usize>,
     pub leader_heard_us: u64,
     pub sink: Option<SinkUse>,
-}
-
-struct Thread {
-    worker: Worker,
-    jobs: VecDeque<Job>,
-    busy_until_us: u64,
-    ends: WorkersEnds,
 }
 
 impl Process {
@@ -133,37 +124,22 @@ impl World<'_> {
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         outputs.into_iter().for_each(|output| self.carry_out(node, output));
 
-        let Host { process, cut_us_per_byte, .. } = &mut self.hosts[node];
+        let Host { process, speed, .. } = &mut self.hosts[node];
         let process = process.as_mut().expect("outputs do not kill");
-        let mut results = Vec::new();
-        // Workers get an uneven share of time, so that cuts find them at any point.
-        for (index, Thread { worker, jobs, busy_until_us, ends }) in process.workers.iter_mut().enumerate() {
-            if now_us < *busy_until_us {
-                continue;
-            }
-            for _ in 0..self.rng.random_range(0..8) * (1 + self.scenario.taps / 4) {
-                let work = |worker: &mut Worker| {
-                    worker.work_observed(|shard, step_us| Bug::strike(self.bug, shard, step_us))
-                };
-                match jobs.pop_front() {
-                    Some(job) => {
-                        ends.note_job(&job, &mut self.ends);
-                        worker.handle(job)
-                    }
-                    None if ends.watch(worker, self.scenario.layout.step_us, work) => {}
-                    None => break,
-                }
-            }
-            *busy_until_us = now_us;
-            while let Some(done) = worker.poll() {
-                if let Outcome::Cut(cut) = &done.outcome {
-                    let bytes: usize = cut.shards.iter().map(|shard| shard.delta.bytes.len()).sum();
-                    *busy_until_us += (bytes as f64 * *cut_us_per_byte) as u64;
-                }
-                results.push((*busy_until_us, Input::FromWorker { worker: index, done }));
+        // Threads get an uneven share of time, so that cuts find them at any point.
+        let mut actions: Vec<_> = (0..self.scenario.tuning.workers)
+            .map(|_| 2 * self.rng.random_range(0..8) * (1 + self.scenario.taps / 4))
+            .collect();
+        while actions.iter().any(|&left| left > 0) {
+            for (thread, left) in actions.iter_mut().enumerate().filter(|(_, left)| **left > 0) {
+                let observe = |shard, step_us| Bug::strike(self.bug, shard, step_us);
+                let has_acted = process.workers.act(thread, now_us, *speed, &mut self.ends, observe);
+                *left = if has_acted { *left - 1 } else { 0 };
             }
         }
-        results.into_iter().for_each(|(at_us, input)| process.post(at_us, input));
+        while let Some(done) = process.workers.poll() {
+            process.post(now_us, Input::FromWorker(done));
+        }
         if process.node.cluster().member(NodeId(node as u16)).membership == Membership::Retired {
             self.kill(node);
         }
@@ -177,16 +153,8 @@ impl World<'_> {
         let clock = HostClock::new(self.clock_id(Party::Node(node)), self.read_clocks(Party::Node(node)));
         let steady = self.steady();
         let host = &mut self.hosts[node];
-        let worker = || Worker::new(&cluster, HASH_KEY, tuning.commit_bytes() as usize / tuning.workers);
         let mut process = Process {
-            workers: (0..tuning.workers)
-                .map(|_| Thread {
-                    worker: worker(),
-                    jobs: VecDeque::new(),
-                    busy_until_us: 0,
-                    ends: WorkersEnds::default(),
-                })
-                .collect(),
+            workers: Threads::new(&cluster, &tuning),
             state_version: cluster.version,
             node: Node::new(
                 NodeId(node as u16),
@@ -220,11 +188,11 @@ impl World<'_> {
         let call =
             |request, to: NodeId| Call { request, from, to: self.current_process(to.index()), held_us: 0 };
         match output {
-            Output::ToWorker { worker, mut job } => {
+            Output::ToWorker(mut job) => {
                 if let (Some(Bug::InRecords), Job::Taps { labels, .. }) = (self.bug, &mut job) {
                     *labels = Default::default();
                 }
-                self.hosts[node].process.as_mut().expect("it is running").workers[worker].jobs.push_back(job);
+                self.hosts[node].process.as_mut().expect("it is running").workers.jobs.push_back(job);
             }
             Output::ToTap { link, message } => self.send_to_tap(link, message),
             Output::CloseTap { link } => {

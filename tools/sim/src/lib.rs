@@ -27,6 +27,7 @@ mod network;
 mod operator;
 #[cfg(test)]
 mod panics;
+mod processor;
 mod raft;
 mod recovery;
 mod reference;

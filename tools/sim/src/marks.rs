@@ -128,7 +128,7 @@ mod tests {
             let faults = [(Kind::SinkOutage, None, 22, 14), (away, Some(seed as usize % 3), 30, 10)];
             play(3, seed, &faults, |world| move_sink(world, 35 * SECOND))
         };
-        assert!((0..12).map(play).sum::<usize>() > 0, "no node was behind");
+        assert!((0..48).map(play).sum::<usize>() > 0, "no node was behind");
     }
 
     #[test]

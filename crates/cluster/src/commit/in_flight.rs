@@ -5,16 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
-use crosstap_export::Chunk;
 
 use crate::copies::{Replication, SlowDisks};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::settings::Tuning;
 use crate::state::{
     ClusterState, Command, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit, ShardMode,
 };
-use crate::worker::{Cut, Dates, Job, Ration, ShardCut, WorkCounters};
+use crate::worker::{Cut, Dates, Job, ShardCut, WorkCounters};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
 use crosstap_timing::{RETRY_US, SteadyTime};
 
@@ -38,27 +36,19 @@ pub(crate) struct InFlight {
 }
 
 enum Phase {
-    Cutting { awaited: usize, chunks: Vec<Chunk> },
-    Sealing,
+    /// The workers cut it, and then seal its files.
+    Cutting,
     Storing(Replication),
-    Proposing { command: Command, due: SteadyTime },
+    Proposing {
+        command: Command,
+        due: SteadyTime,
+    },
 }
 
 impl InFlight {
-    pub fn start(
-        cx: &mut Context,
-        id: CommitId,
-        workers: usize,
-        released: Vec<ShardId>,
-        dates: Dates,
-        ration: Option<Ration>,
-    ) -> InFlight {
-        let long_chains = long_chains(cx);
-        for worker in 0..workers {
-            let (release, long_chains) = (released.clone(), long_chains.clone());
-            let job = Job::Cut { commit: id, release, long_chains, dates: dates.clone(), ration };
-            cx.emit(Output::ToWorker { worker, job });
-        }
+    pub fn start(cx: &mut Context, id: CommitId, released: Vec<ShardId>, dates: Dates) -> InFlight {
+        let job = Job::Cut { commit: id, release: released.clone(), long_chains: long_chains(cx), dates };
+        cx.emit(Output::ToWorker(job));
         InFlight {
             id,
             started_at: cx.now,
@@ -68,7 +58,7 @@ impl InFlight {
             shards: Vec::new(),
             files: Vec::new(),
             counters: WorkCounters::new(cx.cluster.layout.step_us, &cx.cluster.settings.schedule),
-            phase: Phase::Cutting { awaited: workers, chunks: Vec::new() },
+            phase: Phase::Cutting,
         }
     }
 
@@ -77,32 +67,12 @@ impl InFlight {
         (now - self.started_at).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
     }
 
-    /// How many packets of each worker it holds, and how long it has taken.
-    pub fn effort(&self, now: SteadyTime, tuning: &Tuning) -> (u64, u64) {
-        (self.counters.totals.packets / tuning.workers as u64, now - self.started_at)
-    }
-
-    pub fn handle_cut(&mut self, cx: &mut Context, worker: usize, cut: Cut) {
-        let Phase::Cutting { awaited, chunks } = &mut self.phase else {
-            unreachable!("each worker cuts once")
-        };
-        self.shards.extend(cut.shards);
-        self.counters.add(&cut.counters);
-        chunks.push(cut.chunk);
-        *awaited -= 1;
-        if *awaited == 0 {
-            let CommitId { node, epoch, sequence } = self.id;
-            let name = format!(
-                "{}-{:x}-{epoch}-{sequence}",
-                cx.cluster.member(node).spec.name,
-                cx.cluster.member(node).boot_nonce
-            );
-            cx.emit(Output::ToWorker {
-                worker,
-                job: Job::Seal { commit: self.id, name, chunks: std::mem::take(chunks) },
-            });
-            self.phase = Phase::Sealing;
-        }
+    pub fn handle_cut(&mut self, cx: &mut Context, Cut { shards, chunks, counters }: Cut) {
+        (self.shards, self.counters) = (shards, counters);
+        let CommitId { node, epoch, sequence } = self.id;
+        let member = cx.cluster.member(node);
+        let name = format!("{}-{:x}-{epoch}-{sequence}", member.spec.name, member.boot_nonce);
+        cx.emit(Output::ToWorker(Job::Seal { commit: self.id, name, chunks }));
     }
 
     pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>) {

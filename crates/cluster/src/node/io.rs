@@ -62,10 +62,7 @@ pub enum Input {
         worker: usize,
         step: Option<LargeStep>,
     },
-    FromWorker {
-        worker: usize,
-        done: Done,
-    },
+    FromWorker(Done),
     /// This node's disk has a pack file: found at the start, or stored since for this node or another. It is
     /// delivered before the node that sent the objects is told that they are stored.
     Holding {
@@ -98,10 +95,7 @@ pub enum Input {
 }
 
 pub enum Output {
-    ToWorker {
-        worker: usize,
-        job: Job,
-    },
+    ToWorker(Job),
     ToTap {
         link: LinkId,
         message: ToTap,

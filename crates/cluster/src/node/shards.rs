@@ -1,4 +1,4 @@
-//! The shards that the cluster state gives this node: loading them, routing slices to their workers, and
+//! The shards that the cluster state gives this node: loading them, passing their slices to the workers, and
 //! making their acks.
 
 use std::collections::BTreeMap;
@@ -20,9 +20,7 @@ pub(super) struct Shards {
     tuning: Tuning,
     pub smallest: Option<Smallest>,
     owned: BTreeMap<ShardId, Owned>,
-    /// The next three follow from `owned`. They are needed for each shard that is loaded, so they are kept at hand.
-    /// This one says how many shards each worker has.
-    counts: Vec<usize>,
+    /// The next two follow from `owned`. They are needed for each shard that is loaded, so they are kept at hand.
     /// The committed positions of the served shards, each with how many are at it.
     positions: BTreeMap<u64, usize>,
     /// Those that the leader wants elsewhere.
@@ -44,12 +42,9 @@ enum State {
     Fetching {
         deltas: BTreeMap<ObjectId, Bytes>,
     },
-    Loading {
-        worker: usize,
-    },
+    Loading,
     /// `ack_states` are the committed ones, as of `committed_us`.
     Serving {
-        worker: usize,
         committed_us: u64,
         ack_states: Vec<AckState>,
     },
@@ -59,22 +54,12 @@ enum State {
     Unreadable,
 }
 
-impl State {
-    fn worker(&self) -> Option<usize> {
-        match self {
-            State::Loading { worker } | State::Serving { worker, .. } => Some(*worker),
-            _ => None,
-        }
-    }
-}
-
 impl Shards {
     pub fn new(tuning: Tuning) -> Shards {
         Shards {
             tuning,
             smallest: None,
             owned: BTreeMap::new(),
-            counts: vec![0; tuning.workers],
             positions: BTreeMap::new(),
             moving: Vec::new(),
             shard_bytes: None,
@@ -95,14 +80,14 @@ impl Shards {
         self.owned.get(&shard).map_or(0, |owned| owned.assigned_version)
     }
 
-    /// Follows the shard map. Returns false if it has changed under a shard that a worker has, which spoils this value.
+    /// Follows the shard map. Returns false if it has changed under a shard that the workers have, which spoils this value.
     pub fn sync(&mut self, cx: &mut Context) -> bool {
         let before = self.owned.len();
         let mut intact = true;
         self.owned.retain(|&id, owned| {
             let current = cx.cluster.shard(id).owner == Some(cx.me)
                 && cx.cluster.shard(id).assigned_version == owned.assigned_version;
-            intact &= current || owned.state.worker().is_none();
+            intact &= current || !matches!(owned.state, State::Loading | State::Serving { .. });
             current
         });
         for (id, shard) in cx.cluster.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
@@ -124,9 +109,7 @@ impl Shards {
         let shard_bytes =
             self.tuning.shard_bytes(self.smallest, &cx.cluster, self.owned.len(), step_bytes) as usize;
         if self.shard_bytes.replace(shard_bytes) != Some(shard_bytes) {
-            for worker in 0..self.tuning.workers {
-                cx.emit(Output::ToWorker { worker, job: Job::Budget { shard_bytes } });
-            }
+            cx.emit(Output::ToWorker(Job::Budget { shard_bytes }));
         }
     }
 
@@ -151,8 +134,7 @@ impl Shards {
     pub fn loading_bytes(&self, cx: &Context, fetcher: &Fetcher) -> u64 {
         let stuck: Vec<_> = self.unreadable(fetcher).collect();
         let loading = self.owned.iter().filter(|(id, owned)| {
-            matches!(owned.state, State::Fetching { .. } | State::Loading { .. })
-                && stuck.binary_search(id).is_err()
+            matches!(owned.state, State::Fetching { .. } | State::Loading) && stuck.binary_search(id).is_err()
         });
         loading.map(|(&id, _)| cx.cluster.shard(id).state_bytes()).sum()
     }
@@ -173,31 +155,15 @@ impl Shards {
         else {
             return;
         };
-        let counts = &self.counts;
-        let worker = (0..counts.len()).min_by_key(|&worker| counts[worker]).expect("there is a worker");
-        cx.emit(Output::ToWorker {
-            worker,
-            job: Job::LoadShard(ShardState {
-                shard: id,
-                position_us: shard.position_us,
-                deltas,
-                mode: cx.cluster.mode(id),
-            }),
-        });
-        self.set_state(id, State::Loading { worker });
+        let state =
+            ShardState { shard: id, position_us: shard.position_us, deltas, mode: cx.cluster.mode(id) };
+        cx.emit(Output::ToWorker(Job::LoadShard(state)));
+        self.set_state(id, State::Loading);
     }
 
-    pub fn handle_loaded(
-        &mut self,
-        cx: &Context,
-        id: ShardId,
-        worker: usize,
-        ack_states: Result<Vec<AckState>, String>,
-    ) {
+    pub fn handle_loaded(&mut self, cx: &Context, id: ShardId, ack_states: Result<Vec<AckState>, String>) {
         let state = match ack_states {
-            Ok(ack_states) => {
-                State::Serving { worker, committed_us: cx.cluster.shard(id).position_us, ack_states }
-            }
+            Ok(ack_states) => State::Serving { committed_us: cx.cluster.shard(id).position_us, ack_states },
             Err(reason) => {
                 tracing::error!("shard {id} cannot be loaded: {reason}");
                 State::Unreadable
@@ -208,9 +174,9 @@ impl Shards {
 
     pub fn handle_committed(&mut self, cuts: Vec<ShardCut>) {
         for cut in cuts {
-            if let Some(&Owned { state: State::Serving { worker, .. }, .. }) = self.owned.get(&cut.shard) {
+            if let Some(&Owned { state: State::Serving { .. }, .. }) = self.owned.get(&cut.shard) {
                 let (committed_us, ack_states) = (cut.position_us, cut.ack_states);
-                self.set_state(cut.shard, State::Serving { worker, committed_us, ack_states });
+                self.set_state(cut.shard, State::Serving { committed_us, ack_states });
             }
         }
     }
@@ -266,31 +232,23 @@ impl Shards {
         self.owned.keys().copied().collect()
     }
 
-    /// Passes each part to its shard's worker. Parts for other shards are dropped: the tap sends them again
+    /// Passes the parts for served shards to the workers. Parts for other shards are dropped: the tap sends them again
     /// when their owner sends it an ack.
-    pub fn route(&mut self, cx: &mut Context, tap: TapId, incarnation: u32, data: Data) {
+    pub fn route(&mut self, cx: &mut Context, tap: TapId, incarnation: u32, mut data: Data) {
         self.step_sizes.add(data.step_start_us, data.parts.iter().map(|part| part.slice.len() as u64).sum());
-        let mut parts = vec![Vec::new(); self.tuning.workers];
-        for part in data.parts {
-            if let Some(Owned { state: State::Serving { worker, .. }, .. }) = self.owned.get(&part.shard) {
-                parts[*worker].push(part);
-            }
-        }
-        for (worker, parts) in parts.into_iter().enumerate().filter(|(_, parts)| !parts.is_empty()) {
-            let data = Data { parts, ..data };
-            cx.emit(Output::ToWorker { worker, job: Job::Data { tap, incarnation, data } });
-        }
+        let is_served = |owned: &Owned| matches!(owned.state, State::Serving { .. });
+        data.parts.retain(|part| self.owned.get(&part.shard).is_some_and(is_served));
+        cx.emit(Output::ToWorker(Job::Data { tap, incarnation, data }));
     }
 
     fn set_state(&mut self, id: ShardId, state: State) {
         let Some(owned) = self.owned.get_mut(&id) else { return };
         let old = std::mem::replace(&mut owned.state, state);
         for (state, change) in [(&old, -1), (&owned.state, 1)] {
-            let adjust = |count: &mut usize| *count = count.strict_add_signed(change);
-            state.worker().inspect(|&worker| adjust(&mut self.counts[worker]));
             if let State::Serving { committed_us, .. } = *state {
-                adjust(self.positions.entry(committed_us).or_default());
-                if self.positions[&committed_us] == 0 {
+                let count = self.positions.entry(committed_us).or_default();
+                *count = count.strict_add_signed(change);
+                if *count == 0 {
                     self.positions.remove(&committed_us);
                 }
             }

@@ -63,10 +63,10 @@ fn pass_a_second(node: &mut Node) {
 
 /// What it tells a worker that waits.
 fn due(node: &mut Node) -> Due {
-    (node.epoch, node.progress[0].is_waiting) = (Some(0), true);
+    (node.epoch, node.progress.is_waiting) = (Some(0), true);
     node.review_waits();
     let due = outputs(node).find_map(|output| match output {
-        Output::ToWorker { job: Job::Wait(report), .. } => Some(report.due),
+        Output::ToWorker(Job::Wait(report)) => Some(report.due),
         _ => None,
     });
     due.unwrap()
@@ -202,7 +202,7 @@ fn a_node_without_shards_reports_no_lag_since_it_cannot_renew_it() {
         outputs(node).filter_map(lag_us).last().unwrap()
     };
     node.shards.sync(&mut node.cx);
-    node.shards.handle_loaded(&node.cx, ShardId(0), 0, Ok(Vec::new()));
+    node.shards.handle_loaded(&node.cx, ShardId(0), Ok(Vec::new()));
     assert_eq!(reported_us(&mut node), Some(SECOND));
     node.shards.release(&[ShardId(0)]);
     assert_eq!(reported_us(&mut node), None);
@@ -218,7 +218,7 @@ fn shards_get_no_less_room_when_their_node_takes_over_those_of_the_small_one() {
         node.fit_smallest_node();
         node.shards.sync(&mut node.cx);
         let budget = |output| match output {
-            Output::ToWorker { job: Job::Budget { shard_bytes }, .. } => Some(shard_bytes),
+            Output::ToWorker(Job::Budget { shard_bytes }) => Some(shard_bytes),
             _ => None,
         };
         outputs(node).filter_map(budget).last()

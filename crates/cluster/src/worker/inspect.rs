@@ -1,60 +1,107 @@
-//! Goes through a worker's shards for their open connections, between its other jobs.
+//! Goes through a node's shards for their open connections, between their other work.
 
 use std::sync::Arc;
 
-use crosstap_conntrack::Cursor;
 pub use crosstap_conntrack::Inspector;
+use crosstap_conntrack::{Cursor, Schedule};
 use crosstap_export::Labels;
 use crosstap_protocol::ids::ShardId;
 
-use super::Worker;
+use super::Workers;
+use super::tables::Loan;
 use crate::state::ShardMode;
 
-/// How far a scan of a worker has got. The default is its start.
-#[derive(Default)]
+/// A scan of some shards, one after another. Several can run side by side.
 pub struct Scan {
-    /// The shards below this one are done with.
-    next: u32,
-    /// The shard that has been begun, with the worker's nonce of that time: a reset loads it anew.
-    begun: Option<(ShardId, u64, Cursor)>,
+    /// A reset loads all shards anew, and so ends the scan.
+    boot_nonce: u64,
+    /// The last is being scanned.
+    left: Vec<ShardId>,
+    cursor: Cursor,
 }
 
-/// What has become of a shard in one call of [`Worker::inspect`].
+pub enum NextPart {
+    Ready(Inspection),
+    /// Its shard is busy, or a commit needs the thread. Ask again when a task has finished.
+    Later,
+    /// Its shard is stopped or has left, so what that has shown is void. The scan goes on with the next.
+    Void,
+    Finished,
+}
+
+/// A shard that is lent for one part of a scan.
+#[must_use = "its shard waits for it"]
+pub struct Inspection {
+    loan: Loan,
+    schedule: Arc<Schedule>,
+    /// Names the taps in its records.
+    pub labels: Arc<Labels>,
+    position_us: u64,
+}
+
+/// What has become of a shard in one [`Inspection`].
 #[derive(Debug, PartialEq, Eq)]
 pub enum Scanned {
     /// More of it is to come.
     Part,
     /// It has shown all its connections, as they stood at about this capture time.
     Whole { shard: ShardId, position_us: u64 },
-    /// It is stopped or has left, so what it has shown is void.
+    /// Its scan has panicked, so what it has shown is void.
     Void,
 }
 
-impl Worker {
-    /// Names the taps in its records.
-    pub fn labels(&self) -> Arc<Labels> {
-        self.labels.clone()
+impl Workers {
+    /// Shares the shards out among one scan for each thread.
+    pub fn scans(&self) -> Vec<Scan> {
+        let ids: Vec<_> = self.shards.keys().rev().copied().collect();
+        let scan =
+            |ids: &[_]| Scan { boot_nonce: self.boot_nonce, left: ids.to_vec(), cursor: Cursor::default() };
+        ids.chunks(ids.len().div_ceil(self.threads).max(1)).map(scan).collect()
     }
 
-    /// Shows `inspector` a bounded part of one shard, and changes nothing. `None` once no shard is left.
-    pub fn inspect(&mut self, scan: &mut Scan, inspector: &mut impl Inspector) -> Option<Scanned> {
-        let (id, boot_nonce, mut cursor) = match scan.begun.take() {
-            Some(begun) => begun,
-            None => {
-                let (&id, _) = self.shards.range(ShardId(scan.next.try_into().ok()?)..).next()?;
-                (id, self.boot_nonce, Cursor::default())
-            }
+    pub fn next_part(&mut self, scan: &mut Scan) -> NextPart {
+        let Some(&id) = scan.left.last().filter(|_| scan.boot_nonce == self.boot_nonce) else {
+            return NextPart::Finished;
         };
-        scan.next = u32::from(id.0) + 1;
-        let shard = self.shards.get_mut(&id).filter(|shard| shard.mode == ShardMode::Running);
-        let Some(shard) = shard.filter(|_| boot_nonce == self.boot_nonce) else { return Some(Scanned::Void) };
-        Some(match crosstap_panic::contain(|| shard.tracker.inspect(&mut cursor, inspector)) {
-            Ok(true) => Scanned::Whole { shard: id, position_us: shard.position_us },
-            Ok(false) => {
-                scan.begun = Some((id, boot_nonce, cursor));
-                Scanned::Part
+        match self.shards.get(&id).filter(|shard| shard.mode == ShardMode::Running) {
+            None => {
+                scan.leave_shard();
+                NextPart::Void
             }
+            Some(shard) if shard.is_lent() || self.is_commit_waiting() => NextPart::Later,
+            Some(shard) => NextPart::Ready(Inspection {
+                position_us: shard.position_us,
+                loan: self.shard(id).lend(),
+                schedule: self.schedule.clone(),
+                labels: self.labels.clone(),
+            }),
+        }
+    }
+
+    pub fn finish_part(&mut self, scan: &Scan, inspection: Inspection) {
+        if scan.boot_nonce == self.boot_nonce {
+            self.take_back(inspection.loan);
+        }
+    }
+}
+
+impl Scan {
+    fn leave_shard(&mut self) {
+        self.left.pop();
+        self.cursor = Cursor::default();
+    }
+}
+
+impl Inspection {
+    /// Shows `inspector` a bounded part of the shard, and changes no connection.
+    pub fn run(&mut self, scan: &mut Scan, inspector: &mut impl Inspector) -> Scanned {
+        let tracker = &mut self.loan.catch_up(&self.schedule).tracker;
+        let scanned = match crosstap_panic::contain(|| tracker.inspect(&mut scan.cursor, inspector)) {
+            Ok(false) => return Scanned::Part,
+            Ok(true) => Scanned::Whole { shard: self.loan.shard, position_us: self.position_us },
             Err(_) => Scanned::Void,
-        })
+        };
+        scan.leave_shard();
+        scanned
     }
 }

@@ -1,4 +1,4 @@
-//! What passes between a [`Node`](crate::node::Node) and its [`Worker`](super::Worker)s.
+//! What passes between a [`Node`](crate::node::Node) and its [`Workers`](super::Workers).
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
 use crosstap_slice::Slice;
 
-use super::{AckState, Dates, Ration, Wait, WaitReport, WorkCounters};
+use super::{AckState, Dates, Wait, WaitReport, WorkCounters};
 use crate::object::Object;
 use crate::state::{ShardMode, Tap};
 
@@ -37,7 +37,7 @@ pub enum Job {
         data: Data,
     },
     /// Return all changes and records since the last cut, for a commit, and then drop the shards in
-    /// `release`.
+    /// `release`. The last cut must be over.
     Cut {
         commit: CommitId,
         release: Vec<ShardId>,
@@ -45,10 +45,8 @@ pub enum Job {
         long_chains: Vec<ShardId>,
         /// Goes into each delta, for the next owner to date the deadlines of the open records by.
         dates: Dates,
-        /// Limits the analysis until the next cut.
-        ration: Option<Ration>,
     },
-    /// Join all workers' records into the commit's files.
+    /// Join a cut's records into the commit's files.
     Seal {
         commit: CommitId,
         name: String,
@@ -80,7 +78,7 @@ pub enum Outcome {
     Progress(Progress),
     /// A new tap or timeout starts in time that a shard has passed, so what is not committed must be done again.
     Overtaken,
-    /// The worker makes no further cut until it is reset.
+    /// The workers make no further cut until they are reset.
     Failed(Failure),
     Cut(Box<Cut>),
     /// Each file with its path in the sink. The record file comes first.
@@ -111,15 +109,25 @@ pub struct Progress {
     /// The first shard that is there.
     pub slowest: Option<ShardId>,
     pub changed: bool,
-    /// Whether to commit at once: the output budget or the ration is used up, records were due, or all feeds have ended.
+    /// Whether to commit at once: the output budget is used up, records were due, or all feeds have ended.
     pub urgent: bool,
     /// Whether a shard waits for a tap, or has not caught up since.
     pub is_waiting: bool,
     pub load: Load,
+    pub effort: Effort,
+}
+
+/// What the analysis has cost since the process started.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Effort {
+    /// Each is one shard's.
+    pub steps: u64,
+    /// Summed over the threads.
+    pub busy_us: u64,
 }
 
 impl Progress {
-    /// The first slices that the worker has yet to analyse.
+    /// The first slices that the workers have yet to analyse.
     pub fn awaited(&self) -> Option<Turn> {
         self.analysed_us.zip(self.slowest)
     }
@@ -127,7 +135,7 @@ impl Progress {
 
 pub struct Cut {
     pub shards: Vec<ShardCut>,
-    pub chunk: Chunk,
+    pub chunks: Vec<Chunk>,
     pub counters: WorkCounters,
 }
 

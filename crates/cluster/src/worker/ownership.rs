@@ -6,7 +6,8 @@ use bytes::Bytes;
 use crosstap_protocol::ids::ShardId;
 use crosstap_slice::Sharding;
 
-use super::shard::Shard;
+use super::ShardState;
+use super::tables::Tables;
 use crate::state::{ClusterState, ShardMode};
 
 /// Under another key, all of so many connections would be in their shards once in 2^32 times at most.
@@ -26,12 +27,11 @@ pub fn is_sharded_under(
     let sharding = Sharding::new(hash_key, cluster.layout.shards);
     let mut fitting = BTreeSet::new();
     for (id, delta) in deltas {
-        let schedule = cluster.settings.schedule.clone();
-        let Ok(shard) = Shard::load(cluster.layout, schedule, hash_key, 0, &[delta], ShardMode::Running)
-        else {
+        let state = ShardState { shard: id, position_us: 0, deltas: vec![delta], mode: ShardMode::Running };
+        let Ok((tables, _)) = Tables::load(&state, cluster.settings.schedule.clone().into(), hash_key) else {
             continue;
         };
-        for key in shard.tracker.some_keys() {
+        for key in tables.tracker.some_keys() {
             if sharding.shard_of(&key) != id.0 {
                 let odds = u64::from(cluster.layout.shards).saturating_pow(fitting.len() as u32);
                 return (odds < CHANCE).then_some(false);

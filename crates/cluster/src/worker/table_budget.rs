@@ -1,17 +1,16 @@
-//! Lets a worker's fuller shards use the memory that its emptier ones leave.
+//! Lets a node's fuller shards use the memory that its emptier ones leave.
 //!
-//! Each shard is sure of its share. One share is never lent, so any shard can grow to its own before the borrowers
-//! have to give way, and the tables never take more than all shares together.
+//! Each shard is sure of its share. One share for each thread is never lent, and a shard grows by at most a share at a
+//! time. So the shards that are being analysed can grow before the borrowers have to give way, and the tables never take
+//! more than all shares together.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_protocol::ids::ShardId;
 
-/// So that no shard grows too large to be moved to another node.
-const MOST_SHARES: usize = 2;
-
 pub struct TableBudget {
     share_bytes: usize,
+    threads: usize,
     shard_bytes: BTreeMap<ShardId, usize>,
     /// Their sum.
     used_bytes: usize,
@@ -20,9 +19,13 @@ pub struct TableBudget {
 }
 
 impl TableBudget {
-    pub fn new(share_bytes: usize, shards: impl IntoIterator<Item = (ShardId, usize)>) -> TableBudget {
+    pub fn new(
+        share_bytes: usize,
+        threads: usize,
+        shards: impl IntoIterator<Item = (ShardId, usize)>,
+    ) -> TableBudget {
         let (shard_bytes, borrowers) = Default::default();
-        let mut budget = TableBudget { share_bytes, shard_bytes, used_bytes: 0, borrowers };
+        let mut budget = TableBudget { share_bytes, threads, shard_bytes, used_bytes: 0, borrowers };
         shards.into_iter().for_each(|(shard, bytes)| budget.add(shard, bytes));
         budget
     }
@@ -35,7 +38,7 @@ impl TableBudget {
     }
 
     pub fn clear(&mut self) {
-        *self = TableBudget::new(self.share_bytes, []);
+        *self = TableBudget::new(self.share_bytes, self.threads, []);
     }
 
     pub fn remove(&mut self, shard: ShardId) {
@@ -43,17 +46,24 @@ impl TableBudget {
         self.borrowers.remove(&shard);
     }
 
-    /// What a shard may take now.
-    pub fn of(&self, shard: ShardId) -> usize {
-        let others_bytes = self.used_bytes - self.shard_bytes[&shard];
-        let left_bytes = self.lendable_bytes().saturating_sub(others_bytes);
-        left_bytes.clamp(self.share_bytes, self.share_bytes.saturating_mul(MOST_SHARES))
+    /// Gives a shard its budget for one task. If that is over its share, it counts as a borrower meanwhile.
+    pub fn allow(&mut self, shard: ShardId) -> usize {
+        let bytes = self.of(shard);
+        self.borrowers.extend((bytes > self.share_bytes).then_some(shard));
+        bytes
     }
 
-    /// Notes the size of a shard that has done all it can to keep to [`of`](Self::of).
-    pub fn settle(&mut self, shard: ShardId, bytes: usize) {
+    /// What a shard may take now. That is two shares at most, so that it can still be moved to another node.
+    fn of(&self, shard: ShardId) -> usize {
+        let own_bytes = self.shard_bytes[&shard];
+        let left_bytes = self.lendable_bytes().saturating_sub(self.used_bytes - own_bytes);
+        left_bytes.clamp(self.share_bytes, self.share_bytes.saturating_add(own_bytes.min(self.share_bytes)))
+    }
+
+    /// Notes the size of a shard that has done all it can to keep to what it was [allowed](Self::allow).
+    pub fn settle(&mut self, shard: ShardId, bytes: usize, allowed_bytes: usize) {
         self.add(shard, bytes);
-        if bytes > self.of(shard) {
+        if bytes > allowed_bytes {
             self.borrowers.remove(&shard);
         }
     }
@@ -64,7 +74,7 @@ impl TableBudget {
     }
 
     fn lendable_bytes(&self) -> usize {
-        self.share_bytes.saturating_mul(self.shard_bytes.len().saturating_sub(1))
+        self.share_bytes.saturating_mul(self.shard_bytes.len().saturating_sub(self.threads))
     }
 }
 
@@ -75,36 +85,38 @@ mod tests {
     use super::*;
 
     fn budget_of(sizes: &[usize]) -> TableBudget {
-        TableBudget::new(100, (0..).map(ShardId).zip(sizes.iter().copied()))
+        TableBudget::new(100, 1, (0..).map(ShardId).zip(sizes.iter().copied()))
     }
 
     #[test]
     fn a_shard_borrows_what_is_left_up_to_a_second_share() {
         let sizes: [&[usize]; 4] = [&[90], &[90, 0, 0, 0], &[90, 80, 80, 10], &[90, 90, 90, 90]];
-        assert_eq!(sizes.map(|sizes| budget_of(sizes).of(ShardId(0))), [100, 200, 130, 100]);
+        assert_eq!(sizes.map(|sizes| budget_of(sizes).of(ShardId(0))), [100, 190, 130, 100]);
     }
 
     #[test]
     fn a_shard_that_cannot_shrink_is_asked_once() {
         let mut budget = budget_of(&[90, 150]);
         assert_eq!(budget.oversized(), Some(ShardId(1)));
-        budget.settle(ShardId(1), 120);
+        budget.settle(ShardId(1), 120, 100);
         assert_eq!(budget.oversized(), None);
     }
 
     #[test]
     fn shards_that_grow_at_random_keep_their_shares_and_the_total() {
-        let (rng, mut sizes) = (&mut StdRng::seed_from_u64(0), [0; 5]);
-        let mut budget = budget_of(&sizes);
-        for _ in 0..10_000 {
-            let (shard, wanted) = match budget.oversized() {
-                Some(shard) => (shard, sizes[usize::from(shard.0)]),
-                None => (ShardId(rng.random_range(0..5)), rng.random_range(0..250)),
-            };
-            let size = wanted.min(budget.of(shard));
-            sizes[usize::from(shard.0)] = size;
-            budget.settle(shard, size);
-            assert!(size >= wanted.min(100) && sizes.iter().sum::<usize>() <= 500, "{sizes:?}");
+        let (rng, mut sizes, mut running) = (&mut StdRng::seed_from_u64(0), [0; 7], BTreeMap::new());
+        let mut budget = TableBudget { threads: 3, ..budget_of(&sizes) };
+        for _ in 0..30_000 {
+            let shard = ShardId(rng.random_range(0..7));
+            let size = &mut sizes[shard.index()];
+            if let Some(allowed) = running.remove(&shard) {
+                budget.settle(shard, *size, allowed);
+            } else if running.len() < 3 && budget.oversized().is_none_or(|oversized| oversized == shard) {
+                let wanted = if budget.oversized().is_some() { *size } else { rng.random_range(0..250) };
+                running.insert(shard, budget.allow(shard));
+                *size = wanted.min(budget.of(shard));
+                assert!(*size >= wanted.min(100) && sizes.iter().sum::<usize>() <= 700, "{sizes:?}");
+            }
         }
     }
 }

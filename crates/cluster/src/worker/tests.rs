@@ -1,4 +1,5 @@
 use bytes::Bytes;
+use crosstap_export::Exporter;
 use crosstap_export::layout::MINUTE_US;
 use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_protocol::admin::Admin;
@@ -16,10 +17,36 @@ fn labels() -> Arc<Labels> {
     Arc::new(Labels::new(vec![("t".into(), "site".into())], Default::default()))
 }
 
+impl Workers {
+    /// Does one task. Returns false if there was none.
+    fn work(&mut self) -> bool {
+        self.next_task().map(|task| self.complete(task)).is_some()
+    }
+
+    fn complete(&mut self, task: Task) {
+        self.finish(task.run(&mut Scratch::default()), 0);
+    }
+
+    fn cut(&mut self, commit: CommitId) {
+        self.begin_cut(commit, Vec::new(), Vec::new(), Dates::default());
+        while self.cutting.is_some() && self.work() {}
+    }
+
+    /// The minute of each delta, if a cut has come out.
+    fn cut_minutes(&mut self) -> Option<Vec<(u16, u64)>> {
+        self.done.drain(..).find_map(|done| match done.outcome {
+            Outcome::Cut(cut) => {
+                Some(cut.shards.iter().map(|cut| (cut.shard.0, cut.position_us / MINUTE_US)).collect())
+            }
+            _ => None,
+        })
+    }
+}
+
 /// It has loaded an empty shard at each of `positions_us`.
-fn worker(positions_us: &[u64]) -> Worker {
+fn worker(positions_us: &[u64]) -> Workers {
     let cluster = ClusterState::sample(positions_us);
-    let mut worker = Worker::new(&cluster, [0; 16], usize::MAX);
+    let mut worker = Workers::new(&cluster, [0; 16], &Tuning::with_usable_bytes(1 << 30));
     worker.handle(Job::Taps { taps: cluster.taps.clone(), labels: labels() });
     for (shard, &position_us) in ShardId::all().zip(positions_us) {
         let state = ShardState { shard, position_us, deltas: Vec::new(), mode: ShardMode::Running };
@@ -29,12 +56,12 @@ fn worker(positions_us: &[u64]) -> Worker {
     worker
 }
 
-fn last_outcome(worker: &mut Worker) -> Outcome {
+fn last_outcome(worker: &mut Workers) -> Outcome {
     std::iter::from_fn(|| worker.poll()).last().unwrap().outcome
 }
 
 /// Tells every shard that the tap saw nothing in that minute.
-fn pass_minute(worker: &mut Worker, minute: u64) {
+fn cover_minute(worker: &mut Workers, minute: u64) {
     let part = |shard| Part {
         shard,
         covers_us: MINUTE_US,
@@ -45,7 +72,51 @@ fn pass_minute(worker: &mut Worker, minute: u64) {
     let parts = worker.shards.keys().copied().map(part).collect();
     let data = Data { step_start_us: minute * MINUTE_US, settled_us: 0, parts };
     worker.handle(Job::Data { tap: 0, incarnation: 1, data });
+}
+
+fn pass_minute(worker: &mut Workers, minute: u64) {
+    cover_minute(worker, minute);
     while worker.work() {}
+}
+
+#[test]
+fn a_slow_thread_holds_up_only_its_own_shard_and_the_cut() {
+    let mut worker = worker(&[0, 0, 0]);
+    cover_minute(&mut worker, 0);
+    let slow = worker.next_task().unwrap();
+    while worker.work() {}
+    worker.cut(COMMIT);
+    pass_minute(&mut worker, 1);
+    let minutes: Vec<_> = worker.shards.values().map(|shard| shard.position_us / MINUTE_US).collect();
+    assert_eq!((minutes, worker.cut_minutes()), (vec![1, 2, 2], None));
+
+    worker.complete(slow);
+    while worker.work() {}
+    assert_eq!(worker.cut_minutes().unwrap(), [(1, 1), (2, 1), (0, 1)]);
+    worker.cut(CommitId { sequence: 2, ..COMMIT });
+    assert_eq!(worker.cut_minutes().unwrap(), [(0, 2), (1, 2), (2, 2)]);
+}
+
+#[test]
+fn a_task_from_before_a_reset_changes_nothing() {
+    let mut worker = worker(&[0]);
+    cover_minute(&mut worker, 0);
+    let stale = worker.next_task().unwrap();
+    worker.handle(Job::Reset { boot_nonce: 1 });
+    worker.complete(stale);
+    worker.cut(COMMIT);
+    assert_eq!((worker.cut_minutes(), worker.effort.steps), (Some(Vec::new()), 0));
+}
+
+#[test]
+fn a_search_gives_way_to_a_commit() {
+    let mut worker = worker(&[0, 0]);
+    let scan = &mut worker.scans().remove(0);
+    pass_minute(&mut worker, 0);
+    worker.begin_cut(COMMIT, Vec::new(), Vec::new(), Dates::default());
+    assert!(matches!(worker.next_part(scan), NextPart::Later));
+    while worker.work() {}
+    assert!(matches!(worker.next_part(scan), NextPart::Ready(_)));
 }
 
 #[test]
@@ -54,6 +125,7 @@ fn each_of_more_than_65_536_files_has_an_id_of_its_own() {
     (1..=65_537).for_each(|minute| exporter.note_gap(0, minute * MINUTE_US..minute * MINUTE_US + 1));
     let mut worker = worker(&[0]);
     worker.handle(Job::Seal { commit: COMMIT, name: "n".into(), chunks: vec![exporter.cut()] });
+    worker.work();
     let Outcome::Sealed(files) = last_outcome(&mut worker) else { panic!("nothing was sealed") };
     assert_eq!(files.iter().map(|(_, file)| file.id).collect::<BTreeSet<_>>().len(), 65_537);
 }
@@ -64,13 +136,7 @@ fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
     (0..1000).for_each(|minute| pass_minute(&mut worker, minute));
     let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
     assert_eq!((progress.analysed_us, progress.urgent), (Some(MINUTES_PER_CUT as u64 * MINUTE_US), true));
-    worker.handle(Job::Cut {
-        commit: COMMIT,
-        release: Vec::new(),
-        long_chains: Vec::new(),
-        dates: Dates::default(),
-        ration: None,
-    });
+    worker.cut(COMMIT);
     assert!(worker.work());
 }
 
@@ -80,15 +146,15 @@ fn deltas_that_fill_the_output_budget_are_committed_though_no_packet_came() {
     worker.output_budget_bytes = 1;
     pass_minute(&mut worker, 0);
     let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
-    assert_eq!((worker.shard_ids(|shard| shard.changed).len(), progress.urgent), (1, true));
-    worker.cut(COMMIT, &[], Vec::new());
+    assert_eq!((worker.shards.values().filter(|shard| shard.changed).count(), progress.urgent), (1, true));
+    worker.cut(COMMIT);
     assert!(worker.work());
 }
 
 #[test]
 fn loading_a_shard_looks_at_no_other() {
     let mut worker = worker(&[2 * MINUTE_US, 3 * MINUTE_US]);
-    worker.shards.values_mut().for_each(|shard| shard.queued_bytes = 1);
+    worker.shards.values_mut().for_each(|shard| shard.sizes.stats.dormant = 1);
     let state = ShardState {
         shard: ShardId(2),
         position_us: MINUTE_US,
@@ -97,7 +163,7 @@ fn loading_a_shard_looks_at_no_other() {
     };
     worker.handle(Job::LoadShard(state));
     worker.work();
-    assert_eq!((worker.progress.analysed_us, worker.progress.load.queued_bytes), (Some(MINUTE_US), 0));
+    assert_eq!((worker.progress.analysed_us, worker.progress.load.dormant), (Some(MINUTE_US), 0));
 }
 
 #[test]
@@ -105,19 +171,19 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
     let mut cluster = ClusterState::sample(&[0]);
     let mut stored = BTreeMap::new();
     // A new worker loads the shard, does `job`, and commits. Gives how many connections it has found.
-    let mut turn = |cluster: &mut ClusterState, job: &dyn Fn(&mut Worker)| {
+    let mut turn = |cluster: &mut ClusterState, job: &dyn Fn(&mut Workers)| {
         let (shard, &crate::state::Shard { position_us, assigned_version, ref chain, .. }) =
             cluster.shards().next().unwrap();
         let deltas = chain.iter().map(|delta| Bytes::clone(&stored[&delta.object.id])).collect();
         let mut worker = worker(&[0]);
         worker.handle(Job::Reset { boot_nonce: 0 });
         worker.handle(Job::LoadShard(ShardState { shard, position_us, deltas, mode: cluster.mode(shard) }));
-        worker.work();
-        let found = worker.shards[&shard].open_connections();
+        while worker.work() {}
+        let found = worker.shards[&shard].sizes.open_connections();
         job(&mut worker);
         while worker.work() {}
         let id = CommitId { sequence: cluster.member(COMMIT.node).last_commit + 1, ..COMMIT };
-        worker.cut(id, &[], Vec::new());
+        worker.cut(id);
         let cut = worker.done.into_iter().find_map(|done| match done.outcome {
             Outcome::Cut(mut cut) => cut.shards.pop(),
             _ => None,

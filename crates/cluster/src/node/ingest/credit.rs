@@ -49,8 +49,8 @@ impl Credits {
         self.total_bytes += bytes;
     }
 
-    pub fn grant(&self, progress: &[Progress]) -> Grant<'_> {
-        Grant { credits: self, awaited: progress.iter().filter_map(Progress::awaited).min() }
+    pub fn grant(&self, progress: &Progress) -> Grant<'_> {
+        Grant { credits: self, awaited: progress.awaited() }
     }
 
     fn window_bytes(&self, link: LinkId) -> u64 {

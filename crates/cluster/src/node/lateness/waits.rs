@@ -10,16 +10,13 @@ use crosstap_timing::{
 };
 
 use crate::node::{Node, Output};
-use crate::worker::{Job, Ration, Wait, WaitReport};
+use crate::worker::{Job, Wait, WaitReport};
 
 #[derive(Default)]
 pub(in crate::node) struct Waits {
     next_review: SteadyTime,
     /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
     due_us: Option<[u64; 3]>,
-    ration: Ration,
-    /// How long the quickest commit without packets has taken since the wait began.
-    quickest_us: Option<u64>,
     /// When the taps that were waited for came back, or were given up on.
     ended_at: Option<SteadyTime>,
     /// The taps of every wait from which some shard of this node has not caught up.
@@ -33,16 +30,6 @@ pub(in crate::node) struct Waits {
 }
 
 impl Waits {
-    pub fn handle_committed(&mut self, packets: u64, took_us: u64, interval_us: u64) {
-        let empty_us = (packets == 0).then_some(took_us);
-        self.quickest_us = self.due_us.and(self.quickest_us.into_iter().chain(empty_us).min());
-        self.ration = Ration::after(packets, took_us, self.quickest_us.unwrap_or(0), interval_us);
-    }
-
-    pub fn ration(&self) -> Option<Ration> {
-        self.due_us.and(Some(self.ration))
-    }
-
     /// A shard that moves has its slices sent again, to a node that has to catch up from its last commit. So it stays
     /// for now, unless this node is simply too slow.
     pub fn keeps_shards(&self, now: SteadyTime) -> bool {
@@ -75,7 +62,7 @@ impl Node {
         }
         (self.waits.next_review, self.waits.due_us) = (self.cx.now + EARLY_EXPORT_INTERVAL_US, None);
         let Some(mut report) = self.wait_report() else { return };
-        let is_catching_up = self.progress.iter().any(|progress| progress.is_waiting);
+        let is_catching_up = self.progress.is_waiting;
         if self.waits.stand.0 != self.analysed_us() {
             self.waits.stand = (self.analysed_us(), self.cx.now);
         }
@@ -90,9 +77,7 @@ impl Node {
         self.waits.ended_at = report.behind.is_empty().then(|| self.waits.ended_at.unwrap_or(self.cx.now));
         if is_catching_up || !report.behind.is_empty() {
             self.waits.due_us = Some(self.due_us(report.present_us));
-            for worker in 0..self.tuning.workers {
-                self.cx.emit(Output::ToWorker { worker, job: Job::Wait(report.clone()) });
-            }
+            self.cx.emit(Output::ToWorker(Job::Wait(report.clone())));
         }
     }
 

@@ -1,0 +1,67 @@
+//! What a shard's delta holds beside its tracker's changes.
+
+use bytes::Bytes;
+
+use super::{AckState, Dates, Wait};
+
+/// A delta is this byte, the ack states, the wait and the [`Dates`] in postcard encoding, and the tracker's changes,
+/// which a frozen shard leaves out. Format 1 has no wait and no dates. Format 2 has no held batch, and format 3 at most one.
+const DELTA_FORMAT: u8 = 4;
+
+#[derive(Default)]
+pub struct Envelope {
+    pub ack_states: Vec<AckState>,
+    pub wait: Wait,
+    pub dates: Dates,
+}
+
+impl Envelope {
+    /// The start of a delta. The tracker's changes follow it.
+    pub fn encode(&self) -> Vec<u8> {
+        let head = (&self.ack_states, &self.wait, &self.dates.least_lag_us, &self.dates.held_us);
+        postcard::to_extend(&head, vec![DELTA_FORMAT]).expect("they have no unserialisable parts")
+    }
+
+    /// Gives the envelope of the last of `deltas`, and the tracker's changes in each.
+    pub fn open(deltas: &[Bytes]) -> Result<(Envelope, Vec<&[u8]>), String> {
+        let (mut last, mut changes) = (Envelope::default(), Vec::new());
+        for delta in deltas {
+            let Some((format @ 1..=DELTA_FORMAT, body)) = delta.split_first() else {
+                return Err("its state is in a format that this release does not know".into());
+            };
+            changes.push(last.read(*format, body).map_err(|error| error.to_string())?);
+        }
+        Ok((last, changes))
+    }
+
+    fn read<'a>(&mut self, format: u8, mut rest: &'a [u8]) -> postcard::Result<&'a [u8]> {
+        (self.ack_states, rest) = postcard::take_from_bytes(rest)?;
+        if format >= 2 {
+            ((self.wait, self.dates.least_lag_us), rest) = postcard::take_from_bytes(rest)?;
+        }
+        self.dates.held_us.clear();
+        // An `Option` is encoded like a list of none or one.
+        if format >= 3 {
+            (self.dates.held_us, rest) = postcard::take_from_bytes(rest)?;
+        }
+        Ok(rest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_envelope_gives_its_dates() {
+        let open = |delta: &[u8]| Envelope::open(&[Bytes::copy_from_slice(delta)]).unwrap().0;
+        let dates = |Envelope { dates, .. }| (dates.least_lag_us, dates.held_us);
+        // No ack state, no wait, and a least lag of 9 us.
+        let [second, third] = [&[2, 0, 0, 0, 0, 0, 1, 9][..], &[3, 0, 0, 0, 0, 0, 1, 9, 1, 3, 70]];
+        assert_eq!(dates(open(second)), (Some(9), vec![]));
+        assert_eq!(dates(open(third)), (Some(9), vec![(3, 70)]));
+        let mut envelope = open(third);
+        envelope.dates.held_us.push((5, 90));
+        assert_eq!(dates(open(&envelope.encode())), (Some(9), vec![(3, 70), (5, 90)]));
+    }
+}

@@ -1,0 +1,80 @@
+//! Where trackers put their records until a commit takes them.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use crosstap_conntrack::Schedule;
+use crosstap_export::{Chunk, Exporter, Labels};
+use crosstap_packet::TapId;
+use crosstap_record::{Bare, Booking, LinkBooking, Record};
+
+use super::WorkCounters;
+
+/// The memory that an exporter allocates for its first few records. It is left out of the output budget,
+/// because a small budget would otherwise be full after every step.
+const EXPORTER_FIXED_BYTES: usize = 64 << 10;
+
+/// Some of one commit's records, of any shards. Each thread that is tracking has one to itself.
+pub struct Output {
+    exporter: Exporter,
+    /// The exporter's.
+    labels: Arc<Labels>,
+    pub counters: WorkCounters,
+}
+
+impl Output {
+    pub fn new(labels: &Arc<Labels>, step_us: u64, schedule: &Schedule) -> Output {
+        let counters = WorkCounters::new(step_us, schedule);
+        Output { exporter: Exporter::new(labels.clone()), labels: labels.clone(), counters }
+    }
+
+    /// Follows the changes of taps and timeouts since it was last used.
+    pub fn catch_up(&mut self, labels: &Arc<Labels>, schedule: &Schedule) {
+        self.counters.schedule.clone_from(schedule);
+        if !Arc::ptr_eq(labels, &self.labels) {
+            self.labels = labels.clone();
+            self.exporter.set_labels(labels.clone());
+        }
+    }
+
+    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<u64>) {
+        // The time before a tap's first start reaches back to 1970, and is no outage.
+        if gap_us.start > 0 {
+            self.counters.gaps.entry(tap).or_default().insert(gap_us.clone());
+            self.exporter.note_gap(tap, gap_us);
+        }
+    }
+
+    /// What it takes of the output budget.
+    pub fn bytes(&self) -> usize {
+        self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES)
+    }
+
+    pub fn encode(mut self) -> (Chunk, WorkCounters) {
+        (self.exporter.cut(), self.counters)
+    }
+}
+
+impl crosstap_conntrack::Output for Output {
+    fn record(&mut self, record: &Record) {
+        self.counters.count(record);
+        self.exporter.push_booked(record);
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.exporter.book(booking);
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.exporter.book_links(booking);
+    }
+
+    fn takes_bare(&self) -> bool {
+        true
+    }
+
+    fn bare(&mut self, rows: &[Bare]) {
+        self.counters.count_bare(rows);
+        self.exporter.push_bare(rows);
+    }
+}

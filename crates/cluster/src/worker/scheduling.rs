@@ -1,0 +1,295 @@
+//! Chooses each thread's next task, and takes its result.
+
+use crosstap_export::layout::minute_of;
+use crosstap_protocol::ids::ShardId;
+
+use super::cut::{Cutting, Gathered};
+use super::envelope::Envelope;
+use super::output::Output;
+use super::shard::Shard;
+use super::tables::{Change, Loan, Tables};
+use super::task::{Product, Tracked, Work};
+use super::{Failure, Finished, Outcome, ShardState, Task, Workers};
+
+/// What is to be done next, from the most urgent to the least.
+enum Next {
+    Chore,
+    /// The shard acts on the latest wait report.
+    Review(ShardId),
+    Delta(ShardId),
+    Encode,
+    Load,
+    Shrink(ShardId),
+    Step(u64, ShardId),
+}
+
+impl Workers {
+    /// Whether another thread would find something to do.
+    pub fn has_work(&self) -> bool {
+        self.choose().is_some()
+    }
+
+    pub fn next_task(&mut self) -> Option<Task> {
+        loop {
+            let work = match self.choose()? {
+                Next::Chore => self.chores.pop_front(),
+                Next::Review(id) => self.review(id),
+                Next::Delta(id) => self.delta(id),
+                Next::Encode => {
+                    self.cutting().encoding += 1;
+                    self.cutting().gathered.outputs.pop().map(Work::Encode)
+                }
+                Next::Load => {
+                    self.loads.pop_front().map(|state| Work::Load { state, hash_key: self.hash_key })
+                }
+                Next::Shrink(id) => {
+                    let position_us = self.shards[&id].position_us;
+                    let budget_bytes = self.tables.allow(id);
+                    Some(self.track(id, Change::Shrink { position_us, budget_bytes }))
+                }
+                Next::Step(position_us, id) => Some(self.step(position_us, id)),
+            };
+            if let Some(work) = work {
+                return Some(Task { boot_nonce: self.boot_nonce, schedule: self.schedule.clone(), work });
+            }
+        }
+    }
+
+    /// Whether a commit waits for a free thread.
+    pub(super) fn is_commit_waiting(&self) -> bool {
+        self.choose_for_commit().is_some()
+    }
+
+    fn choose_for_commit(&self) -> Option<Next> {
+        if !self.chores.is_empty() {
+            return Some(Next::Chore);
+        }
+        let cutting = self.cutting.as_ref()?;
+        match cutting.uncut.iter().find(|id| self.is_free(id)) {
+            // The next commit could be too late for what is due.
+            Some(id) if self.unreviewed.contains(id) && !self.is_full() => Some(Next::Review(*id)),
+            Some(id) => Some(Next::Delta(*id)),
+            None => cutting.gathered.outputs.last().map(|_| Next::Encode),
+        }
+    }
+
+    fn choose(&self) -> Option<Next> {
+        if let Some(next) = self.choose_for_commit() {
+            return Some(next);
+        }
+        let oversized = self.tables.oversized();
+        if oversized.is_none() && !self.loads.is_empty() {
+            return Some(Next::Load);
+        }
+        if self.is_full() {
+            return None;
+        }
+        if let Some(id) = oversized {
+            return self.is_free(&id).then_some(Next::Shrink(id));
+        }
+        if let Some(id) = self.unreviewed.iter().rfind(|id| self.is_free(id)) {
+            return Some(Next::Review(*id));
+        }
+        self.ready
+            .iter()
+            .find(|(_, id)| self.is_free(id))
+            .map(|&(position_us, id)| Next::Step(position_us, id))
+    }
+
+    fn is_free(&self, id: &ShardId) -> bool {
+        !self.shards[id].is_lent()
+    }
+
+    pub(super) fn shard(&mut self, id: ShardId) -> &mut Shard {
+        self.shards.get_mut(&id).expect("a shard that has work is loaded")
+    }
+
+    fn cutting(&mut self) -> &mut Cutting {
+        self.cutting.as_mut().expect("a cut lasts until its tasks are finished")
+    }
+
+    /// Whether a shard's records still go to the commit that is being cut.
+    fn is_uncut(&self, id: ShardId) -> bool {
+        self.cutting.as_ref().is_some_and(|cutting| cutting.uncut.contains(&id))
+    }
+
+    fn gathered_for(&mut self, id: ShardId) -> &mut Gathered {
+        if self.is_uncut(id) { &mut self.cutting().gathered } else { &mut self.gathered }
+    }
+
+    fn track(&mut self, id: ShardId, change: Change) -> Work {
+        let output = self.gathered_for(id).outputs.pop();
+        let output =
+            output.unwrap_or_else(|| Output::new(&self.labels, self.layout.step_us, &self.schedule).into());
+        Work::Track { loan: self.shard(id).lend(), change, output, labels: self.labels.clone() }
+    }
+
+    fn step(&mut self, position_us: u64, id: ShardId) -> Work {
+        self.ready.remove(&(position_us, id));
+        self.stepping.insert((position_us, id));
+        let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
+        let step = shard.plan_step(&self.taps);
+        self.minutes.extend((step.to_us > position_us).then_some(minute_of(step.to_us)));
+        if shard.is_ready(&self.taps) {
+            self.ready.insert((step.to_us, id));
+        }
+        let budget_bytes = self.tables.allow(id);
+        self.track(id, Change::Step { step, budget_bytes, spans: self.spans.clone() })
+    }
+
+    fn review(&mut self, id: ShardId) -> Option<Work> {
+        self.unreviewed.retain(|&other| other != id);
+        let shard = self.shards.get_mut(&id).expect("unreviewed shards are loaded");
+        let Some(change) = shard.plan_export(&self.wait_report) else {
+            if self.has_reviewed_all() || self.is_full() {
+                self.report_progress();
+            }
+            return None;
+        };
+        self.exporting += 1;
+        Some(self.track(id, change))
+    }
+
+    /// A shard that is busy with a long step must not hold up what is due in the others.
+    fn has_reviewed_all(&self) -> bool {
+        self.exporting == 0 && !self.unreviewed.iter().any(|id| self.is_free(id))
+    }
+
+    fn delta(&mut self, id: ShardId) -> Option<Work> {
+        let (Some(cutting), Some(shard)) = (&self.cutting, self.shards.get_mut(&id)) else {
+            unreachable!("uncut shards are loaded")
+        };
+        self.delta_bytes -= std::mem::take(&mut shard.delta_bytes);
+        if !shard.changed {
+            self.mark_cut(id);
+            return None;
+        }
+        let (envelope, extent) = shard.plan_delta(cutting.whole.contains(&id), &cutting.dates);
+        Some(Work::Delta {
+            loan: shard.lend(),
+            commit: cutting.commit,
+            position_us: shard.position_us,
+            envelope,
+            extent,
+        })
+    }
+
+    fn mark_cut(&mut self, id: ShardId) {
+        self.cutting().uncut.remove(&id);
+        if self.cutting().release.contains(&id) {
+            self.remove(id);
+        }
+        self.end_cut_if_complete();
+    }
+
+    fn remove(&mut self, id: ShardId) {
+        let Some(shard) = self.shards.remove(&id) else { return };
+        self.delta_bytes -= shard.delta_bytes;
+        self.ready.remove(&(shard.position_us, id));
+        self.stepping.retain(|&(_, other)| other != id);
+        self.unreviewed.retain(|&other| other != id);
+        self.tables.remove(id);
+        self.chores.push_back(Work::Free(vec![shard]));
+    }
+
+    /// `took_us` is how long the task ran, by the wall clock, so that it includes waits for a processor.
+    pub fn finish(&mut self, Finished { boot_nonce, result }: Finished, took_us: u64) {
+        if boot_nonce != self.boot_nonce {
+            return;
+        }
+        match result {
+            Ok(Product::Loaded { state, result }) => self.handle_loaded(state, result),
+            Ok(Product::Tracked(tracked)) => self.handle_tracked(tracked, took_us),
+            Ok(Product::Delta { loan, cut }) => {
+                let id = self.take_back(loan);
+                self.cutting().gathered.bytes += cut.delta.bytes.len();
+                self.cutting().cut.shards.push(cut);
+                self.mark_cut(id);
+            }
+            Ok(Product::Encoded(chunk, counters)) => {
+                let cutting = self.cutting();
+                cutting.encoding -= 1;
+                cutting.cut.chunks.push(chunk);
+                cutting.cut.counters.add(&counters);
+                self.end_cut_if_complete();
+            }
+            Ok(Product::Sealed(files)) => self.emit(Outcome::Sealed(files)),
+            Ok(Product::Freed) => {}
+            Err(failure) => self.handle_panic(failure),
+        }
+    }
+
+    pub(super) fn take_back(&mut self, Loan { shard: id, tables, .. }: Loan) -> ShardId {
+        self.shard(id).take_back(tables);
+        id
+    }
+
+    fn handle_loaded(&mut self, state: ShardState, result: Result<(Box<Tables>, Envelope), String>) {
+        let ShardState { shard: id, position_us, mode, .. } = state;
+        let (wait, dates) = result
+            .as_ref()
+            .map(|(_, envelope)| (envelope.wait.clone(), envelope.dates.clone()))
+            .unwrap_or_default();
+        let ack_states = result.map(|(tables, envelope)| {
+            let mut shard = Shard::new(id, self.layout, mode, position_us, tables, envelope);
+            self.tables.add(id, shard.sizes.table_bytes);
+            shard.coverage.grow(self.taps.len(), position_us);
+            if shard.is_ready(&self.taps) {
+                self.ready.insert((position_us, id));
+            }
+            // It is added to the last report. To look at all shards for each would stall a failover of many.
+            shard.add_to(&mut self.progress);
+            let ack_states = shard.coverage.ack_states(position_us);
+            self.shards.insert(id, shard);
+            ack_states
+        });
+        self.emit(Outcome::Progress(self.progress));
+        self.emit(Outcome::Loaded { shard: id, ack_states, wait, dates });
+    }
+
+    fn handle_tracked(&mut self, tracked: Tracked, took_us: u64) {
+        let delta_bytes = tracked.loan.tables.tracker.delta_bytes_estimate();
+        let id = self.take_back(tracked.loan);
+        self.delta_bytes += delta_bytes;
+        self.delta_bytes -= std::mem::replace(&mut self.shard(id).delta_bytes, delta_bytes);
+        self.shard(id).changed |= tracked.has_changed;
+        self.packets += tracked.packets;
+        let gathered = self.gathered_for(id);
+        gathered.bytes = gathered.bytes.saturating_add_signed(tracked.output_bytes);
+        gathered.tasks += 1;
+        gathered.outputs.push(tracked.output);
+        let table_bytes = self.shards[&id].sizes.table_bytes;
+        let is_last_of_its_kind = match tracked.change {
+            Change::Step { step, budget_bytes, .. } => {
+                self.tables.settle(id, table_bytes, budget_bytes);
+                self.effort.busy_us += took_us;
+                self.effort.steps += 1;
+                self.stepping.remove(&(step.from_us, id));
+                let firsts = self.ready.first().into_iter().chain(self.stepping.first());
+                firsts.min().is_none_or(|&(position_us, _)| position_us > step.from_us)
+            }
+            Change::Shrink { budget_bytes, .. } => {
+                self.tables.settle(id, table_bytes, budget_bytes);
+                self.tables.oversized().is_none()
+            }
+            Change::ExportDue { .. } => {
+                // Records that have closed by themselves may have been nearly due as well.
+                self.has_due |= self.shards[&id].changed && !self.is_uncut(id);
+                self.exporting -= 1;
+                self.has_reviewed_all()
+            }
+        };
+        if is_last_of_its_kind || self.is_full() {
+            self.report_progress();
+        }
+    }
+
+    fn handle_panic(&mut self, failure: Failure) {
+        self.has_failed = true;
+        self.remove(failure.shard);
+        if self.is_uncut(failure.shard) {
+            self.mark_cut(failure.shard);
+        }
+        self.emit(Outcome::Failed(failure));
+    }
+}

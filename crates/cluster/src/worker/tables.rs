@@ -1,0 +1,187 @@
+//! A shard's tracker, and all that a thread does with it. This is the slow part of a node's work, and takes no lock.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use crosstap_conntrack::{CaptureSpans, Due, Schedule, Scratch, Stats, Tracker};
+use crosstap_packet::TapId;
+use crosstap_protocol::ids::ShardId;
+use crosstap_slice::Slice;
+
+use super::ShardState;
+use super::envelope::Envelope;
+use super::output::Output;
+use crate::state::ShardMode;
+
+pub struct Tables {
+    pub tracker: Tracker,
+    /// The one that the tracker has.
+    schedule: Arc<Schedule>,
+    /// It was frozen, and has had no delta since. Its next may make those that hold its connections needless by their
+    /// age, before its tracker has moved and closed them.
+    is_thawed: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    pub stats: Stats,
+    pub table_bytes: usize,
+}
+
+impl Sizes {
+    pub fn open_connections(&self) -> u64 {
+        self.stats.half_open + self.stats.established
+    }
+}
+
+/// A shard's tables, away with a thread.
+pub struct Loan {
+    pub shard: ShardId,
+    pub tables: Box<Tables>,
+    /// The times of skipped tunnels that the shard has heard of since its last loan.
+    pub tunnels_us: Vec<Range<u64>>,
+}
+
+/// Work that may close connections.
+pub enum Change {
+    Step {
+        step: Step,
+        budget_bytes: usize,
+        spans: CaptureSpans,
+    },
+    /// Evicts what does not fit, without waiting for the next step.
+    Shrink {
+        position_us: u64,
+        budget_bytes: usize,
+    },
+    /// Exports and books what is due although these taps have held the shard up.
+    ExportDue {
+        due: Due,
+        taps: Vec<TapId>,
+    },
+}
+
+/// Takes a shard from one position to the next.
+pub struct Step {
+    pub from_us: u64,
+    /// Where the slices' time begins. There is no packet before it.
+    pub start_us: u64,
+    pub to_us: u64,
+    pub slices: Vec<(TapId, Slice)>,
+    pub gaps: Vec<(TapId, Range<u64>)>,
+    /// The end of all feeds, if this reaches it.
+    pub end_us: Option<u64>,
+    /// Whether the shard is stopped, and has refused the packets of this time.
+    pub is_refused: bool,
+}
+
+impl Step {
+    pub fn packets(&self) -> u64 {
+        self.slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum()
+    }
+}
+
+/// How much of the tracker a delta holds.
+pub enum Extent {
+    Nothing,
+    Changes,
+    Whole,
+}
+
+impl Tables {
+    /// Rebuilds them from a shard's committed deltas.
+    pub fn load(
+        state: &ShardState,
+        schedule: Arc<Schedule>,
+        hash_key: [u8; 16],
+    ) -> Result<(Box<Tables>, Envelope), String> {
+        let (envelope, mut changes) = Envelope::open(&state.deltas)?;
+        // With no delta its state was abandoned, and with an empty one it has been frozen.
+        let has_missed_time = changes.last().is_none_or(|change| change.is_empty());
+        changes.retain(|change| !change.is_empty() && state.mode != ShardMode::Frozen);
+        let mut tracker = Tracker::restore(Schedule::clone(&schedule), hash_key, &changes)
+            .map_err(|error| error.to_string())?;
+        if has_missed_time {
+            tracker.declare_state_lost(0..state.position_us);
+        }
+        tracker.stagger_deltas(state.shard.0);
+        let is_thawed = has_missed_time && !changes.is_empty();
+        Ok((Box::new(Tables { tracker, schedule, is_thawed }), envelope))
+    }
+
+    pub fn sizes(&self) -> Sizes {
+        Sizes { stats: self.tracker.stats(), table_bytes: self.tracker.memory_bytes() }
+    }
+
+    /// Returns whether there is anything new to commit.
+    pub fn change(&mut self, change: &Change, scratch: &mut Scratch, out: &mut Output) -> bool {
+        let evicted_dormant = self.tracker.stats().evicted_dormant;
+        let has_changed = match change {
+            Change::Step { step, budget_bytes, spans } => {
+                self.tracker.set_budget(*budget_bytes);
+                self.tracker.set_spans(spans);
+                self.step(step, scratch, out)
+            }
+            &Change::Shrink { position_us, budget_bytes } => {
+                let records = out.counters.totals.records;
+                self.tracker.set_budget(budget_bytes);
+                self.tracker.advance(position_us, out);
+                out.counters.totals.records > records
+            }
+            Change::ExportDue { due, taps } => self.tracker.export_due(*due, taps, out),
+        };
+        // Dormant connections leave no record that could be counted.
+        let evicted = self.tracker.stats().evicted_dormant - evicted_dormant;
+        out.counters.totals.evicted_dormant += evicted;
+        has_changed || evicted > 0
+    }
+
+    fn step(&mut self, step: &Step, scratch: &mut Scratch, out: &mut Output) -> bool {
+        let &Step { from_us, start_us, to_us, .. } = step;
+        for (tap, gap) in &step.gaps {
+            out.note_gap(*tap, gap.clone());
+            self.tracker.declare_gap(*tap, gap.clone());
+        }
+        if step.is_refused {
+            self.tracker.declare_state_lost(from_us..to_us);
+        }
+        if !step.slices.is_empty() {
+            out.counters.totals.packets += step.packets();
+            let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
+            self.tracker.analyse(scratch, start_us..to_us, &slices, out);
+        }
+        let mut has_changed = to_us > from_us;
+        if let Some(end_us) = step.end_us {
+            has_changed |= self.sizes().open_connections() > 0;
+            self.tracker.finish(if end_us > start_us { end_us } else { to_us }, out);
+        }
+        self.tracker.advance(to_us, out);
+        has_changed
+    }
+
+    /// Gives the delta, and whether it needs no earlier one.
+    pub fn take_delta(&mut self, envelope: &Envelope, extent: Extent) -> (Bytes, bool) {
+        let extent = if std::mem::take(&mut self.is_thawed) { Extent::Whole } else { extent };
+        let mut delta = envelope.encode();
+        match extent {
+            Extent::Nothing => {}
+            Extent::Changes => self.tracker.take_delta(&mut delta),
+            Extent::Whole => self.tracker.take_whole_delta(&mut delta),
+        }
+        (delta.into(), matches!(extent, Extent::Whole))
+    }
+}
+
+impl Loan {
+    /// Tells the tracker what has happened since it last worked.
+    pub fn catch_up(&mut self, schedule: &Arc<Schedule>) -> &mut Tables {
+        let tables = &mut *self.tables;
+        self.tunnels_us.drain(..).for_each(|span_us| tables.tracker.declare_skipped_tunnels(span_us));
+        if !Arc::ptr_eq(schedule, &tables.schedule) {
+            tables.schedule = schedule.clone();
+            tables.tracker.set_schedule(Schedule::clone(schedule));
+        }
+        tables
+    }
+}

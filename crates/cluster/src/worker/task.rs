@@ -1,0 +1,210 @@
+//! One piece of the workers' work. A task owns all that it needs, so any thread can run it.
+
+use std::sync::Arc;
+
+use crosstap_conntrack::{Schedule, Scratch};
+use crosstap_export::{Chunk, Labels};
+use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
+
+use super::envelope::Envelope;
+use super::output::Output;
+use super::shard::Shard;
+use super::tables::{Change, Extent, Loan, Step, Tables};
+use super::{Failure, LargeStep, ShardCut, ShardState, WorkCounters};
+use crate::object::Object;
+
+/// Fewer packets than this take well under a second, whatever they are.
+const LARGE_STEP_PACKETS: u64 = 50_000;
+
+#[must_use = "its shard or its commit waits for it"]
+pub struct Task {
+    pub(super) boot_nonce: u64,
+    pub(super) schedule: Arc<Schedule>,
+    pub(super) work: Work,
+}
+
+pub(super) enum Work {
+    Load {
+        state: ShardState,
+        hash_key: [u8; 16],
+    },
+    Track {
+        loan: Loan,
+        change: Change,
+        output: Box<Output>,
+        labels: Arc<Labels>,
+    },
+    Delta {
+        loan: Loan,
+        commit: CommitId,
+        position_us: u64,
+        envelope: Envelope,
+        extent: Extent,
+    },
+    Encode(Box<Output>),
+    Seal {
+        commit: CommitId,
+        name: String,
+        chunks: Vec<Chunk>,
+    },
+    /// Freeing large tables takes too long to do under the lock.
+    Free(Vec<Shard>),
+}
+
+/// What a task leaves for [`Workers::finish`](super::Workers::finish).
+#[must_use = "its shard or its commit waits for it"]
+pub struct Finished {
+    pub(super) boot_nonce: u64,
+    pub(super) result: Result<Product, Failure>,
+}
+
+pub(super) enum Product {
+    /// The state has no deltas any more.
+    Loaded {
+        state: ShardState,
+        result: Result<(Box<Tables>, Envelope), String>,
+    },
+    Tracked(Tracked),
+    Delta {
+        loan: Loan,
+        cut: ShardCut,
+    },
+    Encoded(Chunk, WorkCounters),
+    Sealed(Vec<(String, Object)>),
+    Freed,
+}
+
+pub(super) struct Tracked {
+    pub loan: Loan,
+    /// A step has no slices any more.
+    pub change: Change,
+    pub has_changed: bool,
+    pub packets: u64,
+    pub output: Box<Output>,
+    /// By how much the output has grown.
+    pub output_bytes: isize,
+}
+
+impl Task {
+    /// The step that this analyses, if it is large. The driver tells the node of it around the call of `run`.
+    pub fn large_step(&self) -> Option<LargeStep> {
+        let (shard, step) = self.step().filter(|(_, step)| step.packets() >= LARGE_STEP_PACKETS)?;
+        let slices = step.slices.iter().map(|(_, slice)| slice.bytes.clone()).collect();
+        Some(LargeStep { shard, start_us: step.start_us, packets: step.packets(), slices })
+    }
+
+    fn step(&self) -> Option<(ShardId, &Step)> {
+        match &self.work {
+            Work::Track { loan, change: Change::Step { step, .. }, .. } => Some((loan.shard, step)),
+            _ => None,
+        }
+    }
+
+    /// `scratch` is the thread's own.
+    pub fn run(self, scratch: &mut Scratch) -> Finished {
+        self.run_observed(scratch, |_, _| {})
+    }
+
+    /// As [`run`](Self::run), and tells `observe` the shard and the step whenever a tracker has taken in slices.
+    ///
+    /// A panic in one shard's work is contained, and all that it may have left half done is dropped.
+    pub fn run_observed(self, scratch: &mut Scratch, observe: impl FnOnce(ShardId, u64)) -> Finished {
+        let Task { boot_nonce, schedule, work } = self;
+        let result = match work {
+            Work::Load { mut state, hash_key } => {
+                let result = contain(state.shard, 0, || Tables::load(&state, schedule, hash_key));
+                state.deltas = Vec::new();
+                result.map(|result| Product::Loaded { state, result })
+            }
+            Work::Track { mut loan, mut change, mut output, labels } => {
+                let before_bytes = output.bytes();
+                let result = crosstap_panic::contain(|| {
+                    output.catch_up(&labels, &schedule);
+                    let has_changed = loan.catch_up(&schedule).change(&change, scratch, &mut output);
+                    match &change {
+                        Change::Step { step, .. } if step.packets() > 0 => observe(loan.shard, step.start_us),
+                        _ => {}
+                    }
+                    has_changed
+                });
+                let (step_start_us, packets, slices) = match &mut change {
+                    Change::Step { step, .. } => {
+                        (step.start_us, step.packets(), std::mem::take(&mut step.slices))
+                    }
+                    _ => Default::default(),
+                };
+                match result {
+                    Ok(has_changed) => {
+                        let output_bytes = output.bytes() as isize - before_bytes as isize;
+                        Ok(Product::Tracked(Tracked {
+                            loan,
+                            change,
+                            has_changed,
+                            packets,
+                            output,
+                            output_bytes,
+                        }))
+                    }
+                    Err(reason) => {
+                        *scratch = Scratch::default();
+                        Err(Failure { shard: loan.shard, reason, step_start_us, slices })
+                    }
+                }
+            }
+            Work::Delta { mut loan, commit, position_us, envelope, extent } => {
+                let shard = loan.shard;
+                let delta =
+                    contain(shard, position_us, || loan.catch_up(&schedule).take_delta(&envelope, extent));
+                delta.map(|(bytes, is_whole)| {
+                    let cut = ShardCut {
+                        shard,
+                        position_us,
+                        open_connections: loan.tables.sizes().open_connections(),
+                        delta: Object::new(ObjectId { commit, content: Content::Delta(shard) }, bytes),
+                        is_whole,
+                        ack_states: envelope.ack_states,
+                    };
+                    Product::Delta { loan, cut }
+                })
+            }
+            Work::Encode(output) => {
+                let (chunk, counters) = output.encode();
+                Ok(Product::Encoded(chunk, counters))
+            }
+            Work::Seal { commit, name, chunks } => Ok(seal(commit, &name, chunks)),
+            Work::Free(shards) => {
+                drop(shards);
+                Ok(Product::Freed)
+            }
+        };
+        Finished { boot_nonce, result }
+    }
+}
+
+impl Finished {
+    /// The packets that the task has analysed, and the bytes of delta that it has written. A simulated processor
+    /// takes its time by them.
+    pub fn effort(&self) -> (u64, usize) {
+        match &self.result {
+            Ok(Product::Tracked(tracked)) => (tracked.packets, 0),
+            Ok(Product::Delta { cut, .. }) => (0, cut.delta.bytes.len()),
+            _ => (0, 0),
+        }
+    }
+}
+
+fn contain<T>(shard: ShardId, step_start_us: u64, work: impl FnOnce() -> T) -> Result<T, Failure> {
+    crosstap_panic::contain(work).map_err(|reason| Failure {
+        shard,
+        reason,
+        step_start_us,
+        slices: Vec::new(),
+    })
+}
+
+fn seal(commit: CommitId, name: &str, chunks: Vec<Chunk>) -> Product {
+    let files = crosstap_export::seal(name, chunks).into_iter().zip(0..).map(|(file, index)| {
+        (file.path, Object::new(ObjectId { commit, content: Content::File(index) }, file.bytes))
+    });
+    Product::Sealed(files.collect())
+}

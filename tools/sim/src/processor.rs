@@ -1,0 +1,80 @@
+//! A node's worker threads, and how long their tasks take.
+
+use std::collections::VecDeque;
+
+use crosstap_cluster::settings::Tuning;
+use crosstap_cluster::state::ClusterState;
+use crosstap_cluster::worker::{Done, Finished, Job, Scratch, Workers};
+use crosstap_protocol::ids::ShardId;
+
+use crate::ends::{Ends, WorkersEnds};
+use crate::workload::HASH_KEY;
+
+/// How long a thread takes. All its other work takes no time.
+#[derive(Clone, Copy, Default)]
+pub struct Speed {
+    pub us_per_packet: f64,
+    /// For each byte of a delta.
+    pub cut_us_per_byte: f64,
+}
+
+pub struct Threads {
+    workers: Workers,
+    pub jobs: VecDeque<Job>,
+    /// By thread.
+    running: Vec<Option<Running>>,
+    scratch: Scratch,
+    ends: WorkersEnds,
+    step_us: u64,
+}
+
+struct Running {
+    finished: Finished,
+    began_us: u64,
+    takes_us: u64,
+}
+
+impl Threads {
+    pub fn new(cluster: &ClusterState, tuning: &Tuning) -> Threads {
+        Threads {
+            workers: Workers::new(cluster, HASH_KEY, tuning),
+            jobs: VecDeque::new(),
+            running: (0..tuning.workers).map(|_| None).collect(),
+            scratch: Scratch::default(),
+            ends: WorkersEnds::default(),
+            step_us: cluster.layout.step_us,
+        }
+    }
+
+    /// Passes one job on, or lets `thread` take a task or hand one in. Returns false if there was nothing to do.
+    pub fn act(
+        &mut self,
+        thread: usize,
+        now_us: u64,
+        speed: Speed,
+        ends: &mut Ends,
+        observe: impl FnOnce(ShardId, u64),
+    ) -> bool {
+        let running = &mut self.running[thread];
+        if let Some(job) = self.jobs.pop_front() {
+            self.ends.note_job(&job, ends);
+            self.workers.handle(job);
+        } else if let Some(task) = running.take_if(|task| task.began_us + task.takes_us <= now_us) {
+            self.workers.finish(task.finished, task.takes_us);
+        } else if running.is_none()
+            && let Some(task) = self.ends.next_task(&mut self.workers, self.step_us)
+        {
+            let finished = task.run_observed(&mut self.scratch, observe);
+            let (packets, delta_bytes) = finished.effort();
+            let takes_us = packets as f64 * speed.us_per_packet + delta_bytes as f64 * speed.cut_us_per_byte;
+            *running = Some(Running { finished, began_us: now_us, takes_us: takes_us as u64 });
+        } else {
+            return false;
+        }
+        true
+    }
+
+    pub fn poll(&mut self) -> Option<Done> {
+        self.workers.poll()
+    }
+}
