@@ -49,7 +49,7 @@ plant "evictions go uncounted" cluster/src/worker/counters.rs 's/self.totals.evi
 plant "waiting: a give-up goes on after the tap is back" $lag 's/if is_overdue \|\| report.hung_up/if tap.given_up_us > 0 || is_overdue || report.hung_up/' $silent
 plant "a record is called ambiguous" cluster/src/worker/output.rs \
     's/self.counters.count\(record\);/let record = &mut record.clone(); if record.first_seen_us % 500 == 0 { record.partial_reasons.insert(crosstap_record::PartialReason::Ambiguous) } $&/'
-worker=cluster/src/worker/mod.rs schedule=conntrack/src/schedule.rs dormant=conntrack/src/checkpoint/dormant.rs
+worker=cluster/src/worker/mod.rs schedule=conntrack/src/schedule/timeline.rs dormant=conntrack/src/dormant/stored.rs
 plant "settings: each node changes when it hears" $worker \
     's/self.schedule = Arc::new\(schedule\);.*?Overtaken\);\s*\}/let from_us = self.shards.values().map(|shard| shard.position_us).max().unwrap_or(0); Arc::make_mut(&mut self.schedule).change(crosstap_conntrack::Period { from_us, ..schedule.latest() });/s' $resuming
 plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts_us\)//' $resuming
@@ -59,8 +59,8 @@ plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
     's/self.settings.schedule.silent_before_us\(delta.position_us\)/(delta.position_us + 1).saturating_sub(self.settings.schedule.latest().idle_timeout_us)/' $resuming
 plant "settings: nodes keep the file's max-lag" cluster/src/state/settings.rs 's/=> max_lag_us,/=> configured_us,/' $resuming
 plant "resuming: dormant connections go with their delta" $dormant 's/store_due\(needed_from_us,/store_due(0,/' $resuming
-plant "resuming: a gap in the silence is forgotten" conntrack/src/track/dormant/mod.rs 's/Full \{ exposed_since_us: entry.exposed_since_us\(\), /Full { /' $resuming
-plant "resuming: an eviction marks no later piece" conntrack/src/track/dormant/eviction.rs 's/seen_us.end > 0 &&/false &&/' $resuming
+plant "resuming: a gap in the silence is forgotten" conntrack/src/dormant/mod.rs 's/Full \{ exposed_since_us: entry.exposed_since_us\(\), /Full { /' $resuming
+plant "resuming: an eviction marks no later piece" conntrack/src/dormant/eviction.rs 's/seen_us.end > 0 &&/false &&/' $resuming
 plant "booking: a failover loses what was booked" conntrack/src/checkpoint/coding.rs 's/out.extend_from_slice\(baseline\);//'
 plant "booking: no sweep" conntrack/src/track/expiry.rs 's/if next_line_us\(state.horizon_us\) <= horizon_us/if false/' $resuming
 plant "booking: a node's minutes begin a second late" cluster/src/worker/output.rs \

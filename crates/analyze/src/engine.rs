@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use anyhow::Context;
 use crosstap_conntrack::Output;
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, PartialReason, Record};
+use crosstap_record::{PartialReason, RecordBatch};
 use crosstap_slice::ParseCounters;
 
 use crate::block::SHARDS;
@@ -19,55 +19,12 @@ use crate::shard::{Scratch, Shard};
 use crate::steps::Steps;
 use crate::{Analysis, Outcome, Progress, Tap};
 
-/// Takes the records of some consecutive shards. Within a round, writers are started in order, so one may
-/// wait for an earlier one without deadlock.
-pub trait RecordWriter: Send {
-    fn push(&mut self, record: &Record);
-    fn book(&mut self, _: &Booking) {}
-    fn book_links(&mut self, _: &LinkBooking) {}
-    /// See [`Output::takes_bare`].
-    const TAKES_BARE: bool = false;
-    fn push_bare(&mut self, _: &[Bare]) {
-        unreachable!("it does not take them");
-    }
-    /// Also reports an error that `push` met.
-    fn end_round(&mut self) -> anyhow::Result<()>;
-}
+/// Called on a writer after each round. It also reports an error that the writer has met.
+pub type EndRound<W> = fn(&mut W) -> anyhow::Result<()>;
 
 enum Task<'a, W> {
     Read(&'a mut Tap, Quota),
     Analyse(&'a mut [Shard], &'a mut W),
-}
-
-struct Counted<'a, W> {
-    writer: &'a mut W,
-    records: u64,
-    unwatched: u64,
-}
-
-impl<W: RecordWriter> Output for Counted<'_, W> {
-    fn record(&mut self, record: &Record) {
-        self.records += 1;
-        self.unwatched += u64::from(record.partial_reasons.contains(PartialReason::Unwatched));
-        self.writer.push(record);
-    }
-
-    fn book(&mut self, booking: &Booking) {
-        self.writer.book(booking);
-    }
-
-    fn book_links(&mut self, booking: &LinkBooking) {
-        self.writer.book_links(booking);
-    }
-
-    fn takes_bare(&self) -> bool {
-        W::TAKES_BARE
-    }
-
-    fn bare(&mut self, rows: &[Bare]) {
-        self.records += rows.len() as u64;
-        self.writer.push_bare(rows);
-    }
 }
 
 /// How many records the writers have taken, and the first error that one met.
@@ -78,11 +35,22 @@ struct Written {
     error: Option<anyhow::Error>,
 }
 
-/// The number of `writers` must divide [`SHARDS`].
-pub fn run<W: RecordWriter>(
+impl Output for Written {
+    fn write(&mut self, batch: &RecordBatch) {
+        self.records += batch.len() as u64;
+        self.unwatched +=
+            batch.closings().filter(|row| row.partial_reasons.contains(PartialReason::Unwatched)).count()
+                as u64;
+    }
+}
+
+/// Each of the `writers` takes the records of some consecutive shards, so their number must divide [`SHARDS`]. Within a
+/// round they are started in order, so one may wait for an earlier one without deadlock.
+pub fn run<W: Output + Send>(
     analysis: Analysis,
     budget: &Budget,
     writers: &mut [W],
+    end_round: EndRound<W>,
 ) -> anyhow::Result<Outcome> {
     let Analysis { mut taps, settings, schedule, mut progress, stop } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
@@ -112,7 +80,7 @@ pub fn run<W: RecordWriter>(
             pool.broadcast(|thread| {
                 let scratch = &mut *scratches[thread.index()].lock().unwrap();
                 std::iter::from_fn(|| tasks.lock().unwrap().next())
-                    .for_each(|task| task.run(round, scratch, &written));
+                    .for_each(|task| task.run(round, scratch, end_round, &written));
             });
         };
         if budget.threads == 1 {
@@ -180,18 +148,17 @@ fn mark_loss_after_last_packet(
     last.gaps.extend(lossy.into_iter().map(|id| (id, last.horizon_us.saturating_sub(1)..u64::MAX)));
 }
 
-impl<W: RecordWriter> Task<'_, W> {
-    fn run(self, round: &Round, scratch: &mut Scratch, written: &Mutex<Written>) {
+impl<W: Output> Task<'_, W> {
+    fn run(self, round: &Round, scratch: &mut Scratch, end_round: EndRound<W>, written: &Mutex<Written>) {
         match self {
             Task::Read(tap, quota) => tap.read(quota),
             Task::Analyse(shards, writer) => {
-                let mut out = Counted { writer, records: 0, unwatched: 0 };
-                shards.iter_mut().for_each(|shard| shard.run(round, scratch, &mut out));
-                let Counted { writer, records, unwatched } = out;
-                let error = writer.end_round().err();
+                let mut own = Written::default();
+                shards.iter_mut().for_each(|shard| shard.run(round, scratch, &mut (&mut own, &mut *writer)));
+                let error = end_round(writer).err();
                 let mut written = written.lock().unwrap();
-                written.records += records;
-                written.unwatched += unwatched;
+                written.records += own.records;
+                written.unwatched += own.unwatched;
                 written.error = written.error.take().or(error);
             }
         }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels};
-use crosstap_record::{Bare, Booking, LinkBooking, Record};
+use crosstap_record::{Booking, LinkBooking, Output, RecordBatch};
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
-use crate::engine::{self, RecordWriter};
+use crate::engine;
 use crate::{Analysis, Destination, Outcome};
 
 /// A writer with less room than this would write very small files.
@@ -20,7 +20,7 @@ const FIRST_WRITER_BYTES: usize = 8 << 20;
 /// per writer.
 const HELD_RECORDS: u64 = 512;
 /// Records and bookings between two looks at a writer's memory.
-const CHECK_CALLS: u64 = 256;
+const CHECK_ROWS: usize = 256;
 
 pub fn run(
     analysis: Analysis,
@@ -38,19 +38,19 @@ pub fn run(
     let mut writers: Vec<_> = (0..count)
         .map(|index| SinkWriter {
             index,
-            held: Vec::new(),
+            held: RecordBatch::default(),
             exporter: Exporter::new(labels.clone()),
             records: 0,
-            calls: 0,
+            unchecked_rows: 0,
             files: 0,
             limit_bytes: (room_bytes / count).clamp(MIN_WRITER_BYTES / 2, MAX_WRITER_BYTES),
             destination: &destination,
             outcome: Ok(()),
         })
         .collect();
-    let outcome = engine::run(analysis, budget, &mut writers)?;
+    let outcome = engine::run(analysis, budget, &mut writers, SinkWriter::end_round)?;
     let mut exporter = Exporter::new(labels.clone());
-    writers.iter().flat_map(|writer| &writer.held).for_each(|record| exporter.push_booked(record));
+    writers.iter().for_each(|writer| exporter.write(&writer.held));
     let chunks = writers.iter_mut().map(|writer| writer.exporter.cut()).chain([exporter.cut()]);
     destination.write("analyze", chunks.collect())?;
     if !outcome.gaps.is_empty() {
@@ -62,10 +62,10 @@ pub fn run(
 
 struct SinkWriter<'a> {
     index: usize,
-    held: Vec<Record>,
+    held: RecordBatch,
     exporter: Exporter,
     records: u64,
-    calls: u64,
+    unchecked_rows: usize,
     files: u64,
     limit_bytes: usize,
     destination: &'a Destination,
@@ -73,14 +73,22 @@ struct SinkWriter<'a> {
 }
 
 impl SinkWriter<'_> {
+    fn end_round(&mut self) -> anyhow::Result<()> {
+        std::mem::replace(&mut self.outcome, Ok(()))
+    }
+
     fn room_bytes(&self) -> usize {
         if self.files < FIRST_FILES { self.limit_bytes.min(FIRST_WRITER_BYTES) } else { self.limit_bytes }
     }
 
     #[inline]
-    fn write_if_full(&mut self) {
-        self.calls += 1;
-        if self.calls.is_multiple_of(CHECK_CALLS) && self.exporter.memory_bytes() > self.room_bytes() {
+    fn write_if_full(&mut self, new_rows: usize) {
+        self.unchecked_rows += new_rows;
+        if self.unchecked_rows < CHECK_ROWS {
+            return;
+        }
+        self.unchecked_rows = 0;
+        if self.exporter.memory_bytes() > self.room_bytes() {
             let chunk = self.exporter.cut();
             self.files += 1;
             if self.outcome.is_ok() {
@@ -91,47 +99,26 @@ impl SinkWriter<'_> {
     }
 }
 
-impl RecordWriter for SinkWriter<'_> {
-    #[inline]
-    fn push(&mut self, record: &Record) {
-        self.records += 1;
+impl Output for SinkWriter<'_> {
+    fn write(&mut self, batch: &RecordBatch) {
+        self.records += batch.len() as u64;
         if self.records <= HELD_RECORDS {
-            return self.held.push(record.clone());
+            return self.held.append(batch);
         }
         if !self.held.is_empty() {
-            std::mem::take(&mut self.held).iter().for_each(|record| self.exporter.push_booked(record));
+            self.exporter.write(&std::mem::take(&mut self.held));
         }
-        self.exporter.push_booked(record);
-        self.write_if_full();
+        self.exporter.write(batch);
+        self.write_if_full(batch.len());
     }
 
     #[inline]
     fn book(&mut self, booking: &Booking) {
         self.exporter.book(booking);
-        self.write_if_full();
+        self.write_if_full(1);
     }
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.exporter.book_links(booking);
-    }
-
-    const TAKES_BARE: bool = true;
-
-    fn push_bare(&mut self, mut rows: &[Bare]) {
-        while self.records <= HELD_RECORDS
-            && let Some(row) = rows.split_off_first()
-        {
-            let record = row.record();
-            self.push(&record);
-            row.booking(&record).inspect(|booking| self.book(booking));
-        }
-        self.exporter.push_bare(rows);
-        // So many at once are worth a look at the memory.
-        self.calls = CHECK_CALLS - 1;
-        self.write_if_full();
-    }
-
-    fn end_round(&mut self) -> anyhow::Result<()> {
-        std::mem::replace(&mut self.outcome, Ok(()))
     }
 }

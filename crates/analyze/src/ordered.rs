@@ -2,11 +2,11 @@
 
 use std::sync::{Condvar, Mutex, MutexGuard};
 
-use crosstap_record::Record;
+use crosstap_record::{Output, Record, RecordBatch};
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
-use crate::engine::{self, RecordWriter};
+use crate::engine;
 use crate::{Analysis, Outcome};
 
 /// The most records that are sorted together.
@@ -25,7 +25,7 @@ pub fn run(
     let mut writers: Vec<_> = (0..SHARDS)
         .map(|index| OrderedWriter { index, records: Vec::new(), limit, pager: &pager, turned: &turned })
         .collect();
-    let outcome = engine::run(analysis, budget, &mut writers)?;
+    let outcome = engine::run(analysis, budget, &mut writers, OrderedWriter::end_round)?;
     let mut pager = pager.lock().unwrap();
     pager.flush();
     pager.error.take().map_or(Ok(outcome), Err)
@@ -73,20 +73,22 @@ impl<'a, 'b> OrderedWriter<'a, 'b> {
         }
         pager
     }
-}
-
-impl RecordWriter for OrderedWriter<'_, '_> {
-    fn push(&mut self, record: &Record) {
-        self.records.push(record.clone());
-        if self.records.len() == self.limit {
-            drop(self.hand_over());
-        }
-    }
 
     fn end_round(&mut self) -> anyhow::Result<()> {
         let mut pager = self.hand_over();
         pager.turn = (self.index + 1) % SHARDS;
         self.turned.notify_all();
         pager.error.take().map_or(Ok(()), Err)
+    }
+}
+
+impl Output for OrderedWriter<'_, '_> {
+    fn write(&mut self, batch: &RecordBatch) {
+        for record in batch.records() {
+            self.records.push(record);
+            if self.records.len() == self.limit {
+                drop(self.hand_over());
+            }
+        }
     }
 }

@@ -8,12 +8,11 @@ use crosstap_packet::FlowKey;
 use crosstap_record::{Ending, Record};
 use crosstap_tcp::Connection;
 
-use crate::Tracker;
 use crate::cpu::prefetch;
 use crate::table::Store;
 use crate::table::entry::{Compact, Entry, Full, Tracked, flow_key};
-use crate::track::brief;
 use crate::track::state::TrackerState;
+use crate::track::tracker::Tracker;
 
 /// One call tests so many keys at most.
 const KEYS_PER_PART: usize = 4096;
@@ -41,8 +40,6 @@ pub struct Cursor {
 impl Tracker {
     /// Shows `inspector` the next part of the open connections. Returns true once it has been shown all.
     pub fn inspect(&mut self, cursor: &mut Cursor, inspector: &mut impl Inspector) -> bool {
-        // The cache counts as memory in use, so a scan that grew it could cause an eviction.
-        let cached = std::mem::take(&mut self.state.outages.cached);
         let mut part = Part { state: &mut self.state, inspector, budget: KEYS_PER_PART };
         while cursor.table < 6 && part.budget > 0 {
             match cursor.table {
@@ -50,7 +47,6 @@ impl Tracker {
                 _ => part.read(&self.v6, cursor),
             }
         }
-        self.state.outages.cached = cached;
         cursor.table == 6
     }
 }
@@ -72,7 +68,7 @@ impl<I: Inspector> Part<'_, I> {
             match kind {
                 0 => {
                     if let Some((key, half_open)) = store.brief.at(place) {
-                        self.show(&brief::entry(key, half_open));
+                        self.show(&Entry::of_brief(key, half_open));
                     }
                 }
                 1 => self.show(tables.compact.get(Compact::FIRST_SLOT + place as u32)),
@@ -94,10 +90,11 @@ impl<I: Inspector> Part<'_, I> {
         let key = flow_key(&entry.key);
         if self.inspector.wants(&key) {
             self.budget = self.budget.saturating_sub(RECORD_COST);
-            let mut record = self.state.record_so_far(entry);
+            let mut record = self.state.marks.record_so_far(entry, &self.state.time);
             self.state.early.mark_exported(entry, &mut record);
             // With one direction unseen, a half-closed connection has the ending of one that is over.
-            if record.ending == Ending::Fin && entry.conn.read(&self.state.rules, Connection::may_go_on) {
+            if record.ending == Ending::Fin && entry.conn.read(self.state.time.rules(), Connection::may_go_on)
+            {
                 record.ending = Ending::Idle;
             }
             self.inspector.take((key, entry.sibling_id), record);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, Output, Record, RecordBatch};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{Batches, Taker};
@@ -78,31 +78,6 @@ impl Exporter {
         self.writer.labels = labels;
     }
 
-    /// Every tap that `booking` names must be in the labels.
-    pub fn book(&mut self, booking: &Booking) {
-        self.writer.summariser.book(booking, &self.writer.labels);
-    }
-
-    pub fn book_links(&mut self, booking: &LinkBooking) {
-        self.writer.summariser.book_links(booking, &self.writer.labels);
-    }
-
-    /// Writes a record whose counts come as bookings. Every tap that it names must be in the labels.
-    pub fn push_booked(&mut self, record: &Record) {
-        self.writer.summariser.note_record(record, &self.writer.labels);
-        self.writer.write_like(record, |builder, labels, scratch| builder.push(record, labels, scratch));
-    }
-
-    /// Writes them, and books those that are not booked. Every tap that they name must be in the labels.
-    pub fn push_bare(&mut self, rows: &[Bare]) {
-        // They may wait for the cut, where a panic would end the process and not just stop a shard.
-        let highest = rows.iter().map(|row| {
-            row.taps.as_flattened().iter().chain(&row.rtt_taps).fold(0, |most, &tap| tap.max(most))
-        });
-        highest.max().inspect(|&tap| _ = self.writer.labels.name_ids(tap));
-        self.batches.push(rows, &mut self.writer);
-    }
-
     /// Notes for the reports that the feed of `tap`, which must be in the labels, was missing.
     pub fn note_gap(&mut self, tap: TapId, gap_us: Range<u64>) {
         self.writer.gaps.note(tap, gap_us);
@@ -134,6 +109,30 @@ impl Exporter {
     }
 }
 
+/// Every tap that a record or a booking names must be in the labels.
+impl Output for Exporter {
+    fn write(&mut self, batch: &RecordBatch) {
+        // Narrow rows may wait for the cut, where a panic would end the process and not just stop a shard.
+        let highest = batch.narrow().iter().map(|row| {
+            row.taps.as_flattened().iter().chain(&row.rtt_taps).fold(0, |most, &tap| tap.max(most))
+        });
+        highest.max().inspect(|&tap| _ = self.writer.labels.name_ids(tap));
+        self.batches.push(batch.narrow(), &mut self.writer);
+        for record in batch.wide() {
+            self.writer.summariser.note_record(record, &self.writer.labels);
+            self.writer.write_like(record, |builder, labels, scratch| builder.push(record, labels, scratch));
+        }
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.writer.summariser.book(booking, &self.writer.labels);
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.writer.summariser.book_links(booking, &self.writer.labels);
+    }
+}
+
 impl Writer {
     /// Lets `write` add to the row group of records that have the shape and the minute of `like`.
     #[inline]
@@ -160,7 +159,7 @@ impl Taker for Writer {
         self.summariser.book_bare_endpoints(&like, rows, &self.labels);
         while !rows.is_empty() {
             let written = self.write_like(&like, |builder, labels, scratch| {
-                builder.push_bare(&like, rows, labels, scratch)
+                builder.push_narrow(&like, rows, labels, scratch)
             });
             rows = &rows[written..];
         }

@@ -50,6 +50,11 @@ pub struct BareSide {
 }
 
 impl BareShape {
+    #[inline]
+    pub fn partial_reasons(&self) -> PartialReasons {
+        PartialReasons(u16::from(self.is_after_gap) << PartialReason::AfterGap as u8)
+    }
+
     /// Equal only for equal shapes. The two highest bytes are zero.
     #[inline(always)]
     pub fn number(&self) -> u128 {
@@ -82,7 +87,7 @@ impl Bare {
 
     #[inline]
     pub fn record(&self) -> Record {
-        let BareShape { handshake, ending, path, rtt_mixes_clocks, is_after_gap, .. } = self.shape;
+        let BareShape { handshake, ending, path, rtt_mixes_clocks, .. } = self.shape;
         Record {
             client: self.client().into(),
             server: self.server().into(),
@@ -93,7 +98,7 @@ impl Bare {
             handshake,
             ending,
             path,
-            partial_reasons: PartialReasons(u16::from(is_after_gap) << PartialReason::AfterGap as u8),
+            partial_reasons: self.shape.partial_reasons(),
             resumed_from_us: None,
             missing_taps: Taps::new(),
             handshake_rtt_us: None,

@@ -1,6 +1,7 @@
 //! The quality record of one connection, and what it adds to the summaries.
 
 mod bare;
+mod batch;
 mod booking;
 mod outcome;
 mod passage;
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use bare::{Bare, BareShape, BareSide};
+pub use batch::{Closing, Output, RecordBatch};
 pub use booking::{Booking, Opening, RttTerms, Traffic};
 pub use outcome::Outcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
@@ -56,20 +58,30 @@ impl Record {
     /// `None` unless the record is partial.
     #[inline]
     pub fn partial_scope(&self) -> Option<PartialScope> {
-        if self.partial_reasons.is_empty() {
+        self.partial_scope_under(self.partial_reasons, &self.missing_taps)
+    }
+
+    /// The scope that it would have with these `reasons` and these sorted `missing_taps`, in place of its own.
+    #[inline]
+    pub fn partial_scope_under(
+        &self,
+        reasons: PartialReasons,
+        missing_taps: &[TapId],
+    ) -> Option<PartialScope> {
+        if reasons.is_empty() {
             return None;
         }
-        let is_missing = |tap| self.missing_taps.binary_search(tap).is_ok();
+        let is_missing = |tap| missing_taps.binary_search(tap).is_ok();
         let spares_counts = |reason| {
             use PartialReason::{AfterGap, SkippedTunnel, TapBehind, TapGap, Unwatched};
             matches!(reason, TapGap | TapBehind | AfterGap | Unwatched | SkippedTunnel)
         };
-        let touches_counts = !self.partial_reasons.iter().all(spares_counts)
+        let touches_counts = !reasons.iter().all(spares_counts)
             || (self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing)
-                && (self.partial_reasons.names_gaps() || self.lacks_bytes()));
+                && (reasons.names_gaps() || self.lacks_bytes()));
         Some(if touches_counts {
             PartialScope::OwnTaps
-        } else if self.partial_reasons.contains(PartialReason::AfterGap) {
+        } else if reasons.contains(PartialReason::AfterGap) {
             PartialScope::Origin
         } else {
             PartialScope::OtherTaps

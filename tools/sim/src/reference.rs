@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_cluster::state::ClusterState;
-use crosstap_conntrack::{Output, Schedule, Scratch, Tracker};
+use crosstap_conntrack::{Schedule, Scratch, Tracker};
 use crosstap_export::{Exporter, seal};
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Booking, LinkBooking, Record};
+use crosstap_record::Record;
 use crosstap_slice::runs;
 use crosstap_verify::Summaries;
 
@@ -98,8 +98,8 @@ impl Reference {
         steps.retain(|_, slices| !slices.is_empty());
         let track = |ends: &BTreeSet<End>| {
             let (mut tracker, mut scratch) = (Tracker::new(schedule.clone(), HASH_KEY), Scratch::default());
-            let mut kept =
-                Kept { records: Vec::new(), exporter: Exporter::new(world.workload.labels().into()) };
+            let (mut records, mut exporter) = (Vec::new(), Exporter::new(world.workload.labels().into()));
+            let mut kept = (&mut records, &mut exporter);
             let mut ends = ends.iter().peekable();
             for (&step_us, slices) in &steps {
                 while let Some(end) = ends.next_if(|end| end.position_us <= step_us) {
@@ -109,17 +109,17 @@ impl Reference {
             }
             ends.for_each(|end| tracker.finish(end.at_us, &mut kept));
             tracker.finish(end_us.unwrap_or(0), &mut kept);
-            kept
+            (records, exporter)
         };
         let mut histories =
             BTreeSet::from_iter((0..layout.shards).map(|shard| world.ends.of(ShardId(shard))));
         histories.retain(|ends| ends.iter().any(|end| Some(end.at_us) != end_us));
-        let with_other_ends = histories.iter().map(|ends| (ends.clone(), track(ends).records)).collect();
+        let with_other_ends = histories.iter().map(|ends| (ends.clone(), track(ends).0)).collect();
         let ends_in_the_past =
             world.raft.cluster.taps.iter().any(|tap| {
                 !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
             });
-        let Kept { records, mut exporter } = track(&BTreeSet::new());
+        let (records, mut exporter) = track(&BTreeSet::new());
         let files = seal("reference", vec![exporter.cut()]);
         let summaries = Summaries::of(files.iter().map(|file| (file.path.as_str(), &file.bytes[..], 0)));
         Reference {
@@ -140,25 +140,5 @@ impl Reference {
         self.left_out.get(key).into_iter().flatten().any(|(time_us, tap)| {
             window_us.contains(time_us) && (record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap))
         })
-    }
-}
-
-struct Kept {
-    records: Vec<Record>,
-    exporter: Exporter,
-}
-
-impl Output for Kept {
-    fn record(&mut self, record: &Record) {
-        self.records.push(record.clone());
-        self.exporter.push_booked(record);
-    }
-
-    fn book(&mut self, booking: &Booking) {
-        self.exporter.book(booking);
-    }
-
-    fn book_links(&mut self, booking: &LinkBooking) {
-        self.exporter.book_links(booking);
     }
 }

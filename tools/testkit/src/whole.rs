@@ -1,7 +1,7 @@
 //! Summaries for made-up records, which no tracker has booked.
 
 use crosstap_export::Exporter;
-use crosstap_record::{Booking, Direction, LinkBooking, Passage, Record, RttTerms};
+use crosstap_record::{Booking, Direction, LinkBooking, Output, Passage, Record, RecordBatch, RttTerms};
 
 pub trait PushWhole {
     /// Writes a record, and books all of it in its last minute.
@@ -20,7 +20,7 @@ impl PushWhole for Exporter {
                 scope: record.partial_scope(),
             });
         }
-        self.push_booked(record);
+        self.write(&RecordBatch::from_iter([record.clone()]));
     }
 }
 

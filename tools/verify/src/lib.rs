@@ -19,7 +19,7 @@ use std::time::Duration;
 pub use compare::{Difference, Unmatched, compare_sinks};
 use crosstap_analyze::Tap;
 use crosstap_export::{Exporter, Footer, Labels, PrefixGroups, seal};
-use crosstap_record::Record;
+use crosstap_record::{Output, Record, RecordBatch};
 use crosstap_sink::{Sink, SinkError};
 use crosstap_timing::{DEFAULT_IDLE_TIMEOUT_US, DEFAULT_RESUME_WINDOW_US};
 use crosstap_traffic::{Block, Sample, Traffic, key_hash};
@@ -106,7 +106,7 @@ pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, S
     };
     let (records, all) = scanner.collect(from, pick).await?;
     let mut exporter = Exporter::new(Arc::new(scanner.labels()));
-    records.iter().for_each(|record| exporter.push_booked(record));
+    exporter.write(&RecordBatch::from_iter(records.iter().cloned()));
     // Named by its content, so that machines' extracts never collide and a repeat adds no second file.
     let identities =
         records.iter().map(|record| compare::hash((record.client, record.server, record.first_seen_us)));

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Ending, Record};
+use crosstap_record::{Ending, Output, RecordBatch};
 use crosstap_slice::Grid;
 use crosstap_timing::MILLISECOND;
 
@@ -47,22 +47,6 @@ impl WorkCounters {
         }
     }
 
-    #[inline]
-    pub fn count(&mut self, record: &Record) {
-        self.totals.records += 1;
-        self.totals.partial_records += u64::from(!record.partial_reasons.is_empty());
-        self.totals.evicted_records += u64::from(record.ending == Ending::Evicted);
-        self.count_last_seen(record.last_seen_us, 1);
-    }
-
-    pub fn count_bare(&mut self, rows: &[Bare]) {
-        self.totals.records += rows.len() as u64;
-        for row in rows {
-            self.totals.partial_records += u64::from(row.shape.is_after_gap);
-            self.count_last_seen(row.last_seen_us(), 1);
-        }
-    }
-
     pub fn add(&mut self, other: &WorkCounters) {
         self.totals.add(&other.totals);
         for (&tap, gaps) in &other.gaps {
@@ -98,6 +82,17 @@ impl WorkCounters {
                 self.count_last_seen(span_us.start, records);
             }
         }
+    }
+}
+
+impl Output for WorkCounters {
+    fn write(&mut self, batch: &RecordBatch) {
+        self.totals.records += batch.len() as u64;
+        batch.closings().for_each(|row| {
+            self.totals.partial_records += u64::from(!row.partial_reasons.is_empty());
+            self.totals.evicted_records += u64::from(row.ending == Ending::Evicted);
+            self.count_last_seen(row.last_seen_us, 1);
+        });
     }
 }
 

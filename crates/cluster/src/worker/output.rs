@@ -6,7 +6,7 @@ use std::sync::Arc;
 use crosstap_conntrack::Schedule;
 use crosstap_export::{Chunk, Exporter, Labels};
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, Record};
+use crosstap_record::{Booking, LinkBooking, RecordBatch};
 
 use super::WorkCounters;
 
@@ -56,9 +56,9 @@ impl Output {
 }
 
 impl crosstap_conntrack::Output for Output {
-    fn record(&mut self, record: &Record) {
-        self.counters.count(record);
-        self.exporter.push_booked(record);
+    fn write(&mut self, batch: &RecordBatch) {
+        self.counters.write(batch);
+        self.exporter.write(batch);
     }
 
     fn book(&mut self, booking: &Booking) {
@@ -67,14 +67,5 @@ impl crosstap_conntrack::Output for Output {
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.exporter.book_links(booking);
-    }
-
-    fn takes_bare(&self) -> bool {
-        true
-    }
-
-    fn bare(&mut self, rows: &[Bare]) {
-        self.counters.count_bare(rows);
-        self.exporter.push_bare(rows);
     }
 }

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use crosstap_conntrack::{Output, Rules, Scratch, Tracker};
 use crosstap_export::{Exporter, Labels};
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, Ending, Handshake, LinkBooking, PartialReason, Record};
+use crosstap_record::{Booking, Ending, Handshake, LinkBooking, PartialReason, Record, RecordBatch};
 use crosstap_slice::{Feed, Sharding, Slice};
 use crosstap_traffic::{Block, Profile, Traffic};
 
@@ -152,10 +152,13 @@ struct Export<'a> {
 }
 
 impl Output for Export<'_> {
-    fn record(&mut self, record: &Record) {
-        *self.sightings += sightings(record);
-        self.totals.count(record);
-        self.exporter.iter_mut().for_each(|exporter| exporter.push_booked(record));
+    fn write(&mut self, batch: &RecordBatch) {
+        let sides = batch.narrow().iter().flat_map(|row| row.shape.sides);
+        *self.sightings += sides.map(|side| u64::from(side.sightings)).sum::<u64>();
+        *self.sightings += batch.wide().iter().map(sightings).sum::<u64>();
+        self.totals.records += batch.narrow().len() as u64;
+        batch.wide().iter().for_each(|record| self.totals.count(record));
+        self.exporter.iter_mut().for_each(|exporter| exporter.write(batch));
     }
 
     fn book(&mut self, booking: &Booking) {
@@ -164,17 +167,6 @@ impl Output for Export<'_> {
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.exporter.iter_mut().for_each(|exporter| exporter.book_links(booking));
-    }
-
-    fn takes_bare(&self) -> bool {
-        true
-    }
-
-    fn bare(&mut self, rows: &[Bare]) {
-        let sides = rows.iter().flat_map(|row| row.shape.sides);
-        *self.sightings += sides.map(|side| u64::from(side.sightings)).sum::<u64>();
-        self.totals.records += rows.len() as u64;
-        self.exporter.iter_mut().for_each(|exporter| exporter.push_bare(rows));
     }
 }
 

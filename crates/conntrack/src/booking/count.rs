@@ -5,13 +5,14 @@
 //! no range of minutes holds the one without the other. So is a connection that has shown only one direction, if a wait
 //! for a tap has it counted before its time.
 
-use crosstap_record::{Booking, Direction, Ending, Handshake, Opening, Outcome, PartialScope, Path, Record};
+use crosstap_record::{
+    Booking, Direction, Ending, Handshake, Opening, Outcome, Output, PartialScope, Path, Record,
+};
 use crosstap_tcp::Connection;
 
-use super::MINUTE_US;
 use super::baseline::Baseline;
+use super::lines::MINUTE_US;
 use crate::table::entry::{Counted, Tracked};
-use crate::track::state::Emit;
 
 /// Only a connection from version 1's state is older than this when it is counted. It counts in the present, or
 /// every commit after the upgrade would write into days of minutes.
@@ -32,7 +33,7 @@ pub(super) fn first(
     record: &Record,
     (scope, is_early): (Option<PartialScope>, bool),
     traffic: Option<&mut Booking>,
-    out: Emit,
+    out: &mut dyn Output,
 ) -> Counted {
     let counted = Counted::of(is_followed(record.handshake, record.path, is_early), scope);
     let mut opening = Opening::of(record);
@@ -72,7 +73,7 @@ pub(super) fn follow(
     record: &Record,
     (counted, baseline): (Counted, Option<&Baseline>),
     (whole, is_early): (Option<PartialScope>, bool),
-    out: Emit,
+    out: &mut dyn Output,
 ) -> Counted {
     let earlier = conn.connection().and_then(Connection::attempt);
     let (old, old_scope) = match (counted, earlier) {
@@ -100,7 +101,12 @@ pub(super) fn follow(
 
 /// Takes back the count of a record that has turned out to be the other direction of an older one.
 #[cold]
-pub(super) fn withdraw(record: &Record, baseline: &Baseline, scope: Option<PartialScope>, out: Emit) {
+pub(super) fn withdraw(
+    record: &Record,
+    baseline: &Baseline,
+    scope: Option<PartialScope>,
+    out: &mut dyn Output,
+) {
     let counted = baseline.attempt.clone().unwrap_or_else(|| Outcome::of(record));
     take_back(record, &counted, (first_time_us(record), scope, baseline.is_turned(record)), out);
 }
@@ -123,7 +129,7 @@ fn take_back(
     record: &Record,
     old: &Outcome,
     (time_us, scope, is_turned): (u64, Option<PartialScope>, bool),
-    out: Emit,
+    out: &mut dyn Output,
 ) {
     let (client, server) =
         if is_turned { (record.server, record.client) } else { (record.client, record.server) };

@@ -2,11 +2,9 @@
 
 use crosstap_packet::Side;
 use crosstap_record::{
-    Booking, Direction, LinkBooking, PartialScope, Passage, Passages, Record, RttTerms, Traffic,
+    Booking, Direction, LinkBooking, Output, PartialScope, Passage, Passages, Record, RttTerms, Traffic,
 };
 use crosstap_tcp::{BookedDirection, Connection, Rules};
-
-use crate::track::state::Emit;
 
 /// What a connection has booked for its links in one period. It is large, so it is filled in place.
 #[derive(Default)]
@@ -27,7 +25,7 @@ impl Links {
         period: &mut Booking,
         line_us: u64,
         rules: &Rules,
-        out: Emit,
+        out: &mut dyn Output,
     ) {
         let client = if record.client < record.server { Side::Low } else { Side::High };
         // Loss that waited would be booked with the next period, which may not be left out.
@@ -72,7 +70,7 @@ impl Links {
 }
 
 /// Books the loss of stalls in the totals as the links have it: in the minute of the fault, and whatever the gaps.
-fn book_stalls(passages: &[Passages; 2], period: &mut Booking, out: Emit) {
+fn book_stalls(passages: &[Passages; 2], period: &mut Booking, out: &mut dyn Output) {
     for (at, passages) in passages.iter().enumerate() {
         for passage in passages.iter().filter(|passage| passage.is_of_stall() && passage.lost != 0) {
             let mut traffic = [Traffic::default(); 2];

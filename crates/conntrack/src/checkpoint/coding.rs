@@ -4,8 +4,9 @@ use std::num::NonZeroU32;
 
 use crosstap_tcp::{Connection, FIRST_FLAT_VERSION, FlatState, HalfOpen, STATE_VERSION};
 
-use super::patches::{Patch, Patches};
 use crate::booking::Baseline;
+use crate::bytes::{put, put_with_length, take, take_with_length};
+use crate::changes::patches::{Patch, Patches};
 use crate::table::Stored;
 use crate::table::arena::Arena;
 use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS};
@@ -14,8 +15,6 @@ use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS};
 const HAS_REASONS: u8 = 0x40;
 const HAS_EXPOSURE: u8 = 0x80;
 const _: () = assert!(MAX_SIBLINGS == HAS_REASONS as usize);
-/// In place of the length byte, says that the length follows as a `u64`.
-const LONG: u8 = u8::MAX;
 
 pub(super) trait Coded: Stored {
     const TYPICAL_BYTES: usize;
@@ -132,17 +131,6 @@ pub(super) fn put_entry<const N: usize, S: Coded>(
     });
 }
 
-#[inline]
-pub(crate) fn put_with_length(out: &mut Vec<u8>, put_body: impl FnOnce(&mut Vec<u8>)) {
-    out.push(LONG);
-    let body = out.len();
-    put_body(out);
-    match out.len() - body {
-        len if len < usize::from(LONG) => out[body - 1] = len as u8,
-        len => drop(out.splice(body..body, (len as u64).to_le_bytes())),
-    }
-}
-
 /// An entry whose body is still coded: a restore skips most of them.
 pub(super) struct CodedEntry<'a, const N: usize> {
     pub key: [u8; N],
@@ -173,24 +161,6 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
     }
 }
 
-#[inline]
-pub(crate) fn take_with_length<'a>(input: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let len = match *input.split_off_first()? {
-        LONG => take::<1>(input)?[0].try_into().ok()?,
-        len => usize::from(len),
-    };
-    input.split_off(..len)
-}
-
 pub(super) fn take_key<const N: usize>(input: &mut &[u8]) -> Option<[u8; N]> {
     input.split_off(..N)?.try_into().ok()
-}
-
-pub(crate) fn put<const COUNT: usize>(out: &mut Vec<u8>, numbers: [u64; COUNT]) {
-    out.extend_from_slice(numbers.map(u64::to_le_bytes).as_flattened());
-}
-
-pub(crate) fn take<const COUNT: usize>(input: &mut &[u8]) -> Option<[u64; COUNT]> {
-    let numbers = input.split_off(..8 * COUNT)?.as_chunks().0;
-    Some(std::array::from_fn(|at| u64::from_le_bytes(numbers[at])))
 }

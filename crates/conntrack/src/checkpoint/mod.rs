@@ -16,26 +16,22 @@
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
 //! this module only promises not to panic on it.
 
-pub(crate) mod coding;
-mod dormant;
-mod filter;
-mod patches;
-mod removals;
+mod coding;
 mod restore;
 
 use crosstap_tcp::STATE_VERSION;
 
-use self::coding::{Coded, put, put_entry};
-use self::filter::put_filter;
-pub(crate) use self::patches::Patches;
-pub(crate) use self::removals::Removals;
+use self::coding::{Coded, put_entry};
 pub use self::restore::RestoreError;
-use crate::Tracker;
+use crate::bytes::put;
+use crate::changes::patches::Patches;
+use crate::changes::removals::Removals;
 use crate::table::Store;
 use crate::table::arena::Arena;
 use crate::table::entry::{Entry, Tracked};
 use crate::table::paged::Table;
 use crate::track::state::TrackerState;
+use crate::track::tracker::Tracker;
 
 /// A restore reads every version from 1 on.
 const VERSION: u8 = 4;
@@ -46,17 +42,21 @@ impl Tracker {
         self.keeps_deltas = true;
     }
 
+    /// Shards with different numbers store their connections whole at different times, so that commits are of even size.
+    pub fn stagger_deltas(&mut self, shard: u16) {
+        self.state.patches.stagger(shard);
+    }
+
     /// Roughly what [`Tracker::take_delta`] would append now.
     pub fn delta_bytes_estimate(&self) -> usize {
         fn entries<const N: usize, S: Coded>(table: &Table<N, S>) -> usize {
             table.changed() * (2 + N + S::TYPICAL_BYTES)
         }
-        let TrackerState { outages, filter, removals, patches, .. } = &self.state;
-        168 + size_of_val(outages.all())
-            + size_of_val(outages.tunnels.all())
+        let TrackerState { time, marks, filter, removals, patches, .. } = &self.state;
+        168 + marks.delta_bytes_estimate()
             + patches.log_bytes()
             + filter.changed_bytes()
-            + self.state.dormant_bytes_estimate()
+            + self.state.dormant.delta_bytes_estimate(removals.since_us(), time)
             + self.state.early.delta_bytes_estimate()
             + removals.memory_bytes()
             + self.v4.brief.delta_bytes_estimate()
@@ -71,7 +71,7 @@ impl Tracker {
     ///
     /// A delta is needed until the horizon of the newest one is an idle timeout past its own.
     pub fn take_delta(&mut self, out: &mut Vec<u8>) {
-        self.put_delta(self.state.silent_before_us(self.state.horizon_us), out);
+        self.put_delta(self.state.time.silent_before_us(self.state.time.horizon_us()), out);
     }
 
     /// In place of [`Tracker::take_delta`], appends a delta that needs no earlier one.
@@ -79,9 +79,8 @@ impl Tracker {
         self.end_patches();
         forget_stored(&mut self.v4);
         forget_stored(&mut self.v6);
-        let TrackerState { filter, dormant, .. } = &mut self.state;
-        let generations = filter.generations.iter_mut().chain(&mut dormant.evicted_attempts.generations);
-        generations.for_each(|generation| generation.changed = true);
+        self.state.filter.forget_stored();
+        self.state.dormant.forget_stored();
         self.put_delta(u64::MAX, out);
     }
 
@@ -89,31 +88,22 @@ impl Tracker {
     fn put_delta(&mut self, needed_from_us: u64, out: &mut Vec<u8>) {
         assert!(self.keeps_deltas, "keep_deltas comes first");
         out.reserve_exact(self.delta_bytes_estimate());
-        let idle_timeout_us = self.state.rules.idle_timeout_us;
-        let deleted_us = self.state.deadline_us(self.state.horizon_us);
         let TrackerState {
-            horizon_us, clock_us, outages, filter, removals, patches, baselines, evicted, ..
+            time, marks, early, baselines, dormant, filter, evicted, removals, patches, ..
         } = &mut self.state;
-        let removals =
-            std::mem::replace(removals, Removals { stored_before_us: *clock_us, ..Removals::default() });
+        let (horizon_us, clock_us) = (time.horizon_us(), time.clock_us());
+        let removals = std::mem::replace(removals, Removals::since(clock_us));
         out.extend([VERSION, STATE_VERSION]);
-        put(out, [*horizon_us, *clock_us, *evicted]);
-        put(out, removals.before_us);
-        patches.put(*horizon_us, idle_timeout_us, out);
-
-        put(out, [outages.all().len() as u64]);
-        for outage in outages.all() {
-            put(out, [outage.tap.map_or(u64::MAX, u64::from), outage.start_us, outage.end_us]);
-        }
-        put(out, [outages.tunnels.all().len() as u64]);
-        outages.tunnels.all().iter().for_each(|span| put(out, [span.start, span.end]));
-        put_filter(filter, deleted_us, out);
+        put(out, [horizon_us, clock_us, *evicted]);
+        put(out, removals.before_us());
+        patches.put(horizon_us, time.rules().idle_timeout_us, out);
+        marks.put(out);
+        filter.put(time.delta_lifetime_us().end, out);
         baselines.prefetch();
-        put_store(&mut self.v4, &removals.named[0], patches, baselines, *horizon_us, out);
-        put_store(&mut self.v6, &removals.named[1], patches, baselines, *horizon_us, out);
-        self.state.put_dormant(needed_from_us, out);
-        let horizon_us = self.state.horizon_us;
-        self.state.early.put(needed_from_us, horizon_us, out);
+        put_store(&mut self.v4, &removals, patches, baselines, horizon_us, out);
+        put_store(&mut self.v6, &removals, patches, baselines, horizon_us, out);
+        dormant.put(needed_from_us, time, out);
+        early.put(needed_from_us, horizon_us, out);
     }
 }
 
@@ -125,7 +115,7 @@ fn forget_stored<const N: usize>(store: &mut Store<N>) {
 
 fn put_store<const N: usize>(
     store: &mut Store<N>,
-    removed: &[u8],
+    removals: &Removals,
     patches: &mut Patches,
     baselines: &Arena,
     horizon_us: u64,
@@ -134,6 +124,7 @@ fn put_store<const N: usize>(
     put_table(&mut store.tables.compact, patches, baselines, horizon_us, out);
     put_table(&mut store.tables.full, patches, baselines, horizon_us, out);
     store.brief.put(horizon_us, out);
+    let removed = removals.named::<N>();
     put(out, [removed.len() as u64]);
     out.extend_from_slice(removed);
 }

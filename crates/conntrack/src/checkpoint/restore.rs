@@ -6,19 +6,21 @@ use std::collections::BTreeSet;
 
 use crosstap_tcp::{HalfOpen, STATE_VERSION};
 
-use super::coding::{Coded, CodedEntry, Source, take, take_key};
-use super::dormant::GoneDormant;
-use super::filter::load_filter;
-use super::patches::{Patches, SortedPatches, StoredPatches};
+use super::coding::{Coded, CodedEntry, Source, take_key};
 use super::{VERSION, outlives_delta};
-use crate::Tracker;
-use crate::marks::outages::Outage;
-use crate::schedule::{Schedule, Timeouts};
+use crate::booking::lines::{closes_unswept, next_line_us};
+use crate::bytes::take;
+use crate::changes::patches::{Patches, SortedPatches, StoredPatches};
+use crate::changes::removals::Removals;
+use crate::dormant::stored::GoneDormant;
+use crate::marks::Marks;
+use crate::schedule::Schedule;
+use crate::schedule::timeline::Timeline;
 use crate::table::brief::BriefLog;
-use crate::table::entry::{Compact, Full};
+use crate::table::entry::{Compact, Entry, Full};
 use crate::table::{Store, in_table};
-use crate::track::brief;
 use crate::track::state::TrackerState;
+use crate::track::tracker::Tracker;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RestoreError {
@@ -50,15 +52,12 @@ impl Tracker {
             return Err(RestoreError::OutOfOrder);
         }
         let state = &mut tracker.state;
-        (state.horizon_us, state.clock_us, state.evicted) =
-            (newest.horizon_us, newest.clock_us, newest.evicted);
-        state.set_timeouts(Timeouts::at(state.timeouts.schedule().clone(), newest.horizon_us));
-        state.removals.stored_before_us = newest.clock_us;
-        state.outages.begin_round(newest.clock_us);
+        state.time = Timeline::at(state.time.schedule().clone(), newest.horizon_us, newest.clock_us);
+        (state.evicted, state.removals) = (newest.evicted, Removals::since(newest.clock_us));
 
-        let overdue_before_us = state.silent_before_us(newest.horizon_us);
+        let overdue_before_us = state.time.silent_before_us(newest.horizon_us);
         let mut gone =
-            (Gone::before(overdue_before_us), Gone::before(overdue_before_us), GoneDormant::new(state));
+            (Gone::before(overdue_before_us), Gone::before(overdue_before_us), GoneDormant::new(&state.time));
         let patches: Vec<_> = headers.iter().filter_map(|header| header.patches).collect();
         let patches = SortedPatches::of(&patches).ok_or(RestoreError::Damaged)?;
         for (age, header) in headers.iter().rev().enumerate() {
@@ -66,7 +65,7 @@ impl Tracker {
         }
         tracker.v4.settle(gone.0.brief, &mut tracker.state);
         tracker.v6.settle(gone.1.brief, &mut tracker.state);
-        tracker.settle_early();
+        tracker.state.early.settle(&tracker.v4, &tracker.v6, &tracker.state.hasher);
         Ok(tracker)
     }
 
@@ -78,25 +77,14 @@ impl Tracker {
         gone: &mut (Gone<12>, Gone<36>, GoneDormant<'a>),
     ) -> Option<()> {
         let (input, state) = (&mut &*header.body, &mut self.state);
-        for _ in 0..take::<1>(input)?[0] {
-            let [tap, start_us, end_us] = take(input)?;
-            if is_newest {
-                state
-                    .outages
-                    .declare(Outage { tap: tap.try_into().ok(), start_us, end_us }, state.horizon_us);
-            }
+        let marks = Marks::take(input, header.version, &state.time)?;
+        if is_newest {
+            state.marks = marks;
         }
-        for _ in 0..if header.version >= 4 { take::<1>(input)?[0] } else { 0 } {
-            let [start_us, end_us] = take(input)?;
-            if is_newest {
-                state.outages.tunnels.declare(start_us..end_us, state.horizon_us);
-            }
-        }
-        let lifetime_us = state.horizon_us..state.deadline_us(state.horizon_us);
-        let then = state.timeouts.schedule().at(header.horizon_us);
-        load_filter(&mut state.filter, input, lifetime_us, |until_us| {
-            state.timeouts.moved_deadline_us(until_us, then)
-        })?;
+        let (time, then) = (&state.time, state.time.schedule().at(header.horizon_us));
+        state
+            .filter
+            .load(input, time.delta_lifetime_us(), |until_us| time.moved_deadline_us(until_us, then))?;
         let numbering = header.patches.as_ref().map(StoredPatches::numbering);
         let mut entries = Entries { header, patches, numbering };
         self.v4.load(input, &mut entries, &mut gone.0, state)?;
@@ -105,7 +93,7 @@ impl Tracker {
             state.patches = entries.numbering.unwrap_or_default();
         }
         if header.version >= 2 {
-            gone.2.load(input, header.horizon_us, header.version, state)?;
+            gone.2.load(input, header.horizon_us, header.version, &mut state.dormant, &state.time)?;
         }
         if header.version >= 3 {
             state.early.load(input, header.horizon_us, is_newest)?;
@@ -241,9 +229,10 @@ impl<const N: usize> Store<N> {
                     flat,
                 })?;
                 if entry.conn.last_seen_us() >= void_before_us {
-                    state.outages.note_exposure(entry.conn.exposed_since_us());
+                    state.marks.note_exposure(entry.conn.exposed_since_us());
                     entry.conn.set_baseline(
-                        (!baseline.is_empty()).then(|| state.baselines.add(baseline, state.clock_us)),
+                        (!baseline.is_empty())
+                            .then(|| state.baselines.add(baseline, next_line_us(state.time.clock_us()))),
                     );
                     let slot = self.insert(hash, entry, &state.hasher);
                     if !patches.is_empty() {
@@ -266,10 +255,11 @@ impl<const N: usize> Store<N> {
             let mut is_known = self.brief.holds(key, hash);
             self.find(key, hash, |_| is_known = true);
             if !is_known {
-                state.outages.note_exposure(half_open.first_seen_us());
-                let is_brief = state.closes_unswept(half_open.first_seen_us(), half_open.last_seen_us());
+                state.marks.note_exposure(half_open.first_seen_us());
+                let is_brief =
+                    closes_unswept(half_open.first_seen_us(), half_open.last_seen_us(), &state.time);
                 if !(is_brief && self.brief.push(key, hash, *half_open, &state.hasher)) {
-                    self.insert(hash, brief::entry(key, *half_open), &state.hasher);
+                    self.insert(hash, Entry::of_brief(key, *half_open), &state.hasher);
                 }
             }
         }
@@ -289,8 +279,8 @@ impl<const N: usize> Store<N> {
         for of_delta in brief.into_iter().rev() {
             self.load_brief(&of_delta, state);
         }
-        self.brief.mark_stored(state.horizon_us);
-        self.tables.compact.take_changed(|entry| outlives_delta(entry, state.horizon_us));
-        self.tables.full.take_changed(|entry| outlives_delta(entry, state.horizon_us));
+        self.brief.mark_stored(state.time.horizon_us());
+        self.tables.compact.take_changed(|entry| outlives_delta(entry, state.time.horizon_us()));
+        self.tables.full.take_changed(|entry| outlives_delta(entry, state.time.horizon_us()));
     }
 }

@@ -1,6 +1,196 @@
 //! Decides which records are partial because a feed was incomplete or late.
+//!
+//! A connection's record has only the reasons that its own packets give. [`Marks`] adds those of a window of time. The
+//! exported record is marked for its whole life, and each booking only for its period.
 
 pub(crate) mod early;
-pub(crate) mod outages;
-pub(crate) mod skipped_tunnels;
+pub(crate) mod exposure;
+mod outages;
+mod skipped_tunnels;
 pub(crate) mod unwatched;
+
+use std::borrow::Cow;
+use std::ops::Range;
+
+use crosstap_packet::TapId;
+use crosstap_record::{PartialReason, PartialReasons, PartialScope, Path, Record, Taps};
+
+use self::outages::{FeedOutages, Outage};
+use self::skipped_tunnels::SkippedTunnels;
+use self::unwatched::{CaptureSpans, Exposure, Unwatched};
+use crate::schedule::timeline::Timeline;
+use crate::table::entry::{Entry, Tracked, only_reason};
+
+/// All that was missing from a shard's feeds, for as long as it can affect a record. Each window that it is asked
+/// about ends at or after the horizon.
+#[derive(Default)]
+pub(crate) struct Marks {
+    outages: FeedOutages,
+    tunnels: SkippedTunnels,
+    unwatched: Unwatched,
+}
+
+impl Marks {
+    /// Says that `tap` may have missed packets. Without a tap, it is the shard's own state that is lost.
+    pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<u64>, time: &Timeline) {
+        self.outages
+            .declare(Outage { tap, start_us: interval.start, end_us: interval.end }, time.horizon_us());
+    }
+
+    pub fn declare_skipped_tunnels(&mut self, interval: Range<u64>, time: &Timeline) {
+        self.tunnels.declare(interval, time.horizon_us());
+    }
+
+    pub fn set_spans(&mut self, spans: &CaptureSpans, time: &Timeline) {
+        self.unwatched = Unwatched::new(spans.clone(), 2 * time.rules().max_skew_us);
+    }
+
+    /// Says whether it is the end of the run that closes records.
+    pub fn set_finishing(&mut self, is_finishing: bool) {
+        self.unwatched.is_finishing = is_finishing;
+    }
+
+    /// Called for every connection that has had a packet, so that the outages since its exposure are kept.
+    #[inline]
+    pub fn note_exposure(&mut self, since_us: u64) {
+        self.outages.note_exposure(since_us);
+    }
+
+    /// Forgets what no connection can overlap any more. `dormant_us` gives the earliest exposure of the dormant ones.
+    #[inline]
+    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> u64) {
+        self.outages.forget(time, dormant_us);
+    }
+
+    #[inline]
+    pub fn has_outage(&mut self, window: Range<u64>) -> bool {
+        self.outages.overlap(window)
+    }
+
+    /// Whether `window` gives no mark to a first piece that has this `path`, and these first and last packets.
+    #[inline(always)]
+    pub fn is_clear(&mut self, window: &Range<u64>, seen_us: (u64, u64), path: impl Fn() -> Path) -> bool {
+        !self.outages.overlap(window.clone())
+            && !self.tunnels.touch(window, &path)
+            && !self.unwatched.touches(|| Exposure::new(path(), seen_us, window.clone()))
+    }
+
+    /// Whether an outage before `window`, or a capture's late start, may have hidden earlier tries of a handshake.
+    /// Nothing in a slow retry says that it is one, so this holds for every connection that begins within a back-off.
+    #[inline(always)]
+    pub fn may_hide_tries(&mut self, began_us: u64, window: Range<u64>, time: &Timeline) -> bool {
+        let since_us = time.silent_before_us(time.tried_since_us(began_us)) + 1;
+        let has_begun =
+            self.unwatched.late_start_us().is_some_and(|us| (since_us..=window.start).contains(&us));
+        (has_begun || self.outages.has_ended(since_us, window))
+            && time.resumable_since_us(began_us) < began_us
+    }
+
+    /// Gives a connection's own `record` all the marks that it is exported with.
+    #[inline]
+    pub fn mark(&mut self, conn: &impl Tracked, record: &mut Record, window: Range<u64>, time: &Timeline) {
+        let mut reasons = record.partial_reasons;
+        // The summaries count it all the same, so only the exported record has this reason.
+        if self.may_hide_tries(began_us(record), window.clone(), time) {
+            reasons.insert(PartialReason::AfterGap);
+        }
+        let missing = self.add_reasons(conn, record, window, &mut reasons);
+        if !missing.is_empty() {
+            record.missing_taps = Taps::from_slice(&missing);
+        }
+        record.partial_reasons = reasons;
+    }
+
+    /// An open connection's record up to the horizon, with its marks so far.
+    pub fn record_so_far<const N: usize, S: Tracked>(
+        &mut self,
+        entry: &Entry<N, S>,
+        time: &Timeline,
+    ) -> Record {
+        let mut record = entry.record(time.rules());
+        let window = exposure::window_us(&entry.conn, &record, time.horizon_us(), time);
+        self.mark(&entry.conn, &mut record, window, time);
+        record
+    }
+
+    /// The scope of a connection's own `record` if only the outages in `window` counted.
+    #[inline]
+    pub fn scope(
+        &mut self,
+        conn: &impl Tracked,
+        record: &Record,
+        window: Range<u64>,
+    ) -> Option<PartialScope> {
+        let mut reasons =
+            PartialReasons(record.partial_reasons.0 & !only_reason(PartialReason::EarlierTapGap).0);
+        let missing = self.add_reasons(conn, record, window, &mut reasons);
+        record.partial_scope_under(reasons, &missing)
+    }
+
+    /// Adds to `reasons` those of the outages, skipped tunnels and unwatched time in `window`. Returns the missing taps.
+    #[inline]
+    fn add_reasons(
+        &mut self,
+        conn: &impl Tracked,
+        record: &Record,
+        window: Range<u64>,
+        reasons: &mut PartialReasons,
+    ) -> Cow<'_, [TapId]> {
+        let is_own = |tap: &TapId| record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap);
+        let (of_outages, gaps) = self.outages.during(window.clone());
+        reasons.0 |= of_outages.0;
+        // A later piece's counts also depend on the taps that saw only the pieces before it.
+        if let Some(piece) = conn.connection().filter(|_| record.resumed_from_us.is_some())
+            && piece.earlier_taps().iter().any(|tap| !is_own(tap) && gaps.binary_search(tap).is_ok())
+        {
+            reasons.insert(PartialReason::EarlierTapGap);
+        }
+        if self.tunnels.touch(&window, || record.path) {
+            reasons.insert(PartialReason::SkippedTunnel);
+        }
+        let exposure = || Exposure::new(record.path, (began_us(record), record.last_seen_us), window.clone());
+        if !self.unwatched.touches(exposure) {
+            return gaps.into();
+        }
+        // Beside a gap, a tap of its own among the missing would read as having had that gap, and reports would
+        // leave the record out.
+        let spares_own = reasons.names_gaps() && !record.lacks_bytes();
+        let mut missing = gaps.to_vec();
+        missing.extend(self.unwatched.taps(&exposure()).filter(|tap| !(spares_own && is_own(tap))));
+        missing.sort_unstable();
+        missing.dedup();
+        reasons.insert(PartialReason::Unwatched);
+        missing.into()
+    }
+
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        self.outages.memory_bytes()
+    }
+
+    pub fn delta_bytes_estimate(&self) -> usize {
+        self.outages.stored_bytes() + self.tunnels.stored_bytes()
+    }
+
+    /// Appends its part of a delta. The captures' spans are not stored.
+    pub fn put(&self, out: &mut Vec<u8>) {
+        self.outages.put(out);
+        self.tunnels.put(out);
+    }
+
+    /// Reads its part of a delta of `version`.
+    pub fn take(input: &mut &[u8], version: u8, time: &Timeline) -> Option<Marks> {
+        let mut marks = Marks { outages: FeedOutages::take(input, time.horizon_us())?, ..Marks::default() };
+        marks.outages.begin_round(time.clock_us());
+        if version >= 4 {
+            marks.tunnels = SkippedTunnels::take(input, time.horizon_us())?;
+        }
+        Some(marks)
+    }
+}
+
+/// When a record's connection began, over all its pieces.
+#[inline]
+fn began_us(record: &Record) -> u64 {
+    record.resumed_from_us.unwrap_or(record.first_seen_us)
+}

@@ -6,11 +6,10 @@
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_record::{PartialReason, PartialReasons, Record, Taps};
+use crosstap_record::{PartialReason, PartialReasons, Taps};
 
-use crate::marks::skipped_tunnels::SkippedTunnels;
-use crate::marks::unwatched::{Exposure, Unwatched};
-use crate::schedule::Timeouts;
+use crate::bytes::{put, take};
+use crate::schedule::timeline::Timeline;
 
 /// The outages that can still affect a record.
 ///
@@ -22,12 +21,10 @@ pub(crate) struct FeedOutages {
     /// Sorted. A source's outages neither overlap nor touch.
     outages: Vec<Outage>,
     latest_end_us: u64,
-    pub cached: CachedOverlap,
+    cached: CachedOverlap,
     /// The earliest exposure among the connections that had a packet since `round_start_us`.
     round_exposure_us: u64,
     round_start_us: u64,
-    pub unwatched: Unwatched,
-    pub tunnels: SkippedTunnels,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,7 +38,7 @@ pub(crate) struct Outage {
 /// The last overlap that was computed, and the window starts and ends for which it holds too. While many taps
 /// are down, that saves a scan for nearly every record.
 #[derive(Default)]
-pub(crate) struct CachedOverlap {
+struct CachedOverlap {
     starts_us: Range<u64>,
     ends_us: Range<u64>,
     reasons: PartialReasons,
@@ -51,13 +48,31 @@ pub(crate) struct CachedOverlap {
 }
 
 impl FeedOutages {
-    pub fn all(&self) -> &[Outage] {
-        &self.outages
+    pub fn stored_bytes(&self) -> usize {
+        size_of_val(&self.outages[..])
     }
 
+    pub fn put(&self, out: &mut Vec<u8>) {
+        put(out, [self.outages.len() as u64]);
+        for outage in &self.outages {
+            put(out, [outage.tap.map_or(u64::MAX, u64::from), outage.start_us, outage.end_us]);
+        }
+    }
+
+    /// Reads what [`put`](Self::put) wrote at `horizon_us`.
+    pub fn take(input: &mut &[u8], horizon_us: u64) -> Option<FeedOutages> {
+        let mut all = FeedOutages::default();
+        for _ in 0..take::<1>(input)?[0] {
+            let [tap, start_us, end_us] = take(input)?;
+            all.declare(Outage { tap: tap.try_into().ok(), start_us, end_us }, horizon_us);
+        }
+        Some(all)
+    }
+
+    /// The cache counts at its largest, so that a mere question cannot cause an eviction.
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.outages.capacity() * size_of::<Outage>() + self.cached.taps.capacity() * size_of::<TapId>()
+        self.outages.capacity() * (size_of::<Outage>() + size_of::<TapId>())
     }
 
     pub fn declare(&mut self, mut new: Outage, horizon_us: u64) {
@@ -92,26 +107,21 @@ impl FeedOutages {
     /// packet within the idle timeout, so a round of that length sees them all. `dormant_us` gives the earliest
     /// exposure of the dormant ones.
     #[inline]
-    pub fn forget(
-        &mut self,
-        horizon_us: u64,
-        clock_us: u64,
-        timeouts: &Timeouts,
-        dormant_us: impl FnOnce() -> u64,
-    ) {
-        if horizon_us < timeouts.deadline_us(self.round_start_us) {
+    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> u64) {
+        let horizon_us = time.horizon_us();
+        if horizon_us < time.deadline_us(self.round_start_us) {
             return;
         }
         let since_us = self.round_exposure_us.min(horizon_us);
         // Even while nothing is remembered: a longer resume window may follow, and will look this far back.
-        let picked_up_us = timeouts.forgotten_before_us(since_us);
+        let picked_up_us = time.forgotten_before_us(since_us);
         let since_us = if self.outages.is_empty() { since_us } else { since_us.min(dormant_us()) };
-        let since_us = picked_up_us.min(timeouts.tried_since_us(since_us));
-        let needed_us = timeouts.silent_before_us(since_us).saturating_sub(1);
+        let since_us = picked_up_us.min(time.tried_since_us(since_us));
+        let needed_us = time.silent_before_us(since_us).saturating_sub(1);
         self.outages.retain(|outage| outage.end_us > needed_us);
         self.outages.shrink_to_fit();
         self.cached = CachedOverlap::default();
-        self.begin_round(clock_us);
+        self.begin_round(time.clock_us());
     }
 
     pub fn begin_round(&mut self, clock_us: u64) {
@@ -130,80 +140,20 @@ impl FeedOutages {
         !self.cached.reasons.is_empty()
     }
 
-    /// Whether one of `taps` had a gap in `window`, which ends at or after the horizon.
+    /// The reasons that the outages in `window` give, and the taps that had a gap in it.
     #[inline]
-    pub fn touch<'a>(&mut self, mut taps: impl Iterator<Item = &'a TapId>, window: Range<u64>) -> bool {
-        self.overlap(window) && taps.any(|tap| self.cached.taps.binary_search(tap).is_ok())
+    pub fn during(&mut self, window: Range<u64>) -> (PartialReasons, &[TapId]) {
+        if self.overlap(window) { (self.cached.reasons, &self.cached.taps) } else { Default::default() }
     }
 
-    /// Whether an outage has ended in `since_us..=window.start`, at a source that has none in `window`. A
-    /// capture's late start counts as such an end.
+    /// Whether an outage has ended in `since_us..=window.start`, at a source that has none in `window`.
     #[inline]
     pub fn has_ended(&mut self, since_us: u64, window: Range<u64>) -> bool {
-        if self.unwatched.late_start_us().is_some_and(|us| (since_us..=window.start).contains(&us)) {
-            return true;
-        }
         if self.latest_end_us <= window.start {
             return self.latest_end_us >= since_us;
         }
         self.overlap(window);
         self.cached.earlier_end_us >= since_us
-    }
-
-    /// Shows `record` to `read`, marked with the outages, skipped tunnels and unwatched time that overlap `window`.
-    #[inline]
-    pub fn with_marks<R>(
-        &mut self,
-        record: &mut Record,
-        window: Range<u64>,
-        read: impl FnOnce(&Record) -> R,
-    ) -> R {
-        let exposure = |record: &Record| {
-            let first_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
-            Exposure::new(record.path, (first_us, record.last_seen_us), window.clone())
-        };
-        if !self.unwatched.touches(|| exposure(record)) {
-            return self.with_outages(record, window, read);
-        }
-        read(&self.marked_unwatched(record, &exposure(record), window.clone()))
-    }
-
-    #[cold]
-    fn marked_unwatched(&mut self, record: &mut Record, exposure: &Exposure, window: Range<u64>) -> Record {
-        let mut marked = self.with_outages(record, window, Record::clone);
-        // Beside a gap, a tap of its own among the missing would read as having had that gap, and reports would
-        // leave the record out.
-        let spares_own = marked.partial_reasons.names_gaps() && !record.lacks_bytes();
-        let is_own = |tap: &TapId| record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap);
-        marked.missing_taps.extend(self.unwatched.taps(exposure).filter(|tap| !(spares_own && is_own(tap))));
-        marked.missing_taps.sort_unstable();
-        marked.missing_taps.dedup();
-        marked.partial_reasons.insert(PartialReason::Unwatched);
-        marked
-    }
-
-    #[inline]
-    fn with_outages<R>(
-        &mut self,
-        record: &mut Record,
-        window: Range<u64>,
-        read: impl FnOnce(&Record) -> R,
-    ) -> R {
-        let own_reasons = record.partial_reasons;
-        if self.tunnels.touch(&window, || record.path) {
-            record.partial_reasons.insert(PartialReason::SkippedTunnel);
-        }
-        let overlaps = self.overlap(window);
-        if overlaps {
-            record.partial_reasons.0 |= self.cached.reasons.0;
-            std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
-        }
-        let result = read(record);
-        if overlaps {
-            std::mem::swap(&mut record.missing_taps, &mut self.cached.taps);
-        }
-        record.partial_reasons = own_reasons;
-        result
     }
 
     fn compute_overlap(&mut self, window: Range<u64>) {

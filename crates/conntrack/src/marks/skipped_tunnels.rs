@@ -7,14 +7,31 @@ use std::ops::Range;
 
 use crosstap_record::Path;
 
+use crate::bytes::{put, take};
+
 /// Sorted spans that neither overlap nor touch. Every window that is asked about ends at or after the horizon, so of
 /// those that began before it only the last is kept.
 #[derive(Default)]
 pub(crate) struct SkippedTunnels(Vec<Range<u64>>);
 
 impl SkippedTunnels {
-    pub fn all(&self) -> &[Range<u64>] {
-        &self.0
+    pub fn stored_bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+
+    pub fn put(&self, out: &mut Vec<u8>) {
+        put(out, [self.0.len() as u64]);
+        self.0.iter().for_each(|span| put(out, [span.start, span.end]));
+    }
+
+    /// Reads what [`put`](Self::put) wrote at `horizon_us`.
+    pub fn take(input: &mut &[u8], horizon_us: u64) -> Option<SkippedTunnels> {
+        let mut all = SkippedTunnels::default();
+        for _ in 0..take::<1>(input)?[0] {
+            let [start_us, end_us] = take(input)?;
+            all.declare(start_us..end_us, horizon_us);
+        }
+        Some(all)
     }
 
     pub fn declare(&mut self, new: Range<u64>, horizon_us: u64) {

@@ -57,14 +57,18 @@ impl Exposure {
 
 #[derive(Default)]
 pub(crate) struct Unwatched {
-    pub spans: CaptureSpans,
+    spans: CaptureSpans,
     /// How far two taps' clocks may differ.
-    pub tolerance_us: u64,
+    tolerance_us: u64,
     /// Set while the end of the run closes the records that are still open.
     pub is_finishing: bool,
 }
 
 impl Unwatched {
+    pub fn new(spans: CaptureSpans, tolerance_us: u64) -> Unwatched {
+        Unwatched { spans, tolerance_us, is_finishing: false }
+    }
+
     #[inline]
     pub fn touches(&self, record: impl FnOnce() -> Exposure) -> bool {
         self.spans.0.as_deref().is_some_and(|run| self.exceeds(run, &run.common_us, &record()))

@@ -6,8 +6,7 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
-use crate::booking::next_line_us;
-use crate::checkpoint::coding::{put_with_length, take_with_length};
+use crate::bytes::{put_with_length, take_with_length};
 use crate::cpu::prefetch_bytes;
 use crate::table::entry::allocated_bytes;
 
@@ -35,8 +34,8 @@ struct Chunk {
 pub(crate) struct Place(NonZeroU32);
 
 impl Arena {
-    /// Keeps `bytes`, which are not empty, until the first line after `clock_us`.
-    pub fn add(&mut self, bytes: &[u8], clock_us: u64) -> Place {
+    /// Keeps `bytes`, which are not empty, until the horizon reaches `until_us`.
+    pub fn add(&mut self, bytes: &[u8], until_us: u64) -> Place {
         let most_bytes = 1 + size_of::<u64>() + bytes.len();
         if self.chunks.back().is_none_or(|last| last.bytes.len() + most_bytes > CHUNK_BYTES) {
             assert!(self.chunks.len() < MAX_CHUNKS as usize, "a shard has over 4 GB of baselines");
@@ -49,7 +48,7 @@ impl Arena {
         let place =
             self.freed.wrapping_add(at as u32) % MAX_CHUNKS * CHUNK_BYTES as u32 + chunk.bytes.len() as u32;
         put_with_length(&mut chunk.bytes, |out| out.extend_from_slice(bytes));
-        chunk.until_us = chunk.until_us.max(next_line_us(clock_us));
+        chunk.until_us = chunk.until_us.max(until_us);
         Place(NonZeroU32::MIN.saturating_add(place))
     }
 

@@ -22,6 +22,24 @@ pub(crate) struct Entry<const N: usize, S> {
     pub conn: S,
 }
 
+impl<const N: usize, S: Tracked> Entry<N, S> {
+    /// Its record as it stands, with the reasons to be partial that it carries itself.
+    #[inline]
+    pub fn record(&self, rules: &Rules) -> Record {
+        let mut record = self.conn.record(&flow_key(&self.key), rules);
+        record.partial_reasons.0 |= self.reasons.get().0;
+        record
+    }
+}
+
+impl<const N: usize> Entry<N, Compact> {
+    /// A brief connection is alone on its key, and carries no mark.
+    #[inline(always)]
+    pub fn of_brief(key: &[u8; N], half_open: HalfOpen) -> Self {
+        Entry { key: *key, sibling_id: 0, reasons: EarlyReasons::default(), conn: Compact(half_open) }
+    }
+}
+
 /// Reasons for `partial` that are known before the record closes. They are among the first eight, so that an
 /// entry spends only a byte on them. The two lowest bits, whose reasons arise only as it closes, say instead
 /// how it is counted.
@@ -131,11 +149,6 @@ pub(crate) trait Tracked: Sized {
     /// The compact form never has one.
     fn set_baseline(&mut self, _: Option<Place>) {}
 
-    /// `None` for the full form.
-    fn half_open(&self) -> Option<HalfOpen> {
-        None
-    }
-
     /// `None` for the compact form.
     fn connection(&self) -> Option<&Connection> {
         None
@@ -187,11 +200,6 @@ impl Tracked for Compact {
     #[inline]
     fn read<T>(&self, rules: &Rules, read: impl FnOnce(&Connection) -> T) -> T {
         read(&{ self.0 }.promote(rules))
-    }
-
-    #[inline(always)]
-    fn half_open(&self) -> Option<HalfOpen> {
-        Some(self.0)
     }
 }
 

@@ -6,6 +6,7 @@ use siphasher::sip::SipHasher13;
 /// weights, they collide with probability at most 2^-32, for one multiplication per four bytes.
 ///
 /// Deltas hold filter bits, so a change to this function needs a new delta version.
+#[derive(Clone)]
 pub(crate) struct KeyHasher {
     offset: u64,
     weights: [u64; 9],

@@ -10,17 +10,15 @@ pub(crate) mod index;
 pub(crate) mod paged;
 
 use crosstap_packet::prefetch_far;
-use crosstap_record::{PartialReason, PartialReasons};
+use crosstap_record::PartialReasons;
 use crosstap_tcp::Rules;
 
 use crate::cpu::{prefetch, same_key};
 use crate::table::brief::BriefLog;
-use crate::table::entry::{Compact, Entry, Full, Tracked, only_reason};
+use crate::table::entry::{Compact, Entry, Full, Tracked};
 use crate::table::hash::KeyHasher;
 use crate::table::index::{Hashes, Index};
-use crate::table::paged::{Due, Table};
-use crate::track::closer::Closer;
-use crate::track::state::{CloseCause, Emit, TrackerState};
+use crate::table::paged::Table;
 
 /// The open connections of one IP version. `N` is the key's length in bytes: 12 or 36.
 ///
@@ -84,6 +82,12 @@ pub(crate) enum SlotHint {
     Absent,
     Only(u32),
     Several,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct LookUp {
+    pub hash: u64,
+    pub hint: SlotHint,
 }
 
 /// What a removal did to slot numbers: the entry that was at `from` is now at `to`.
@@ -204,77 +208,14 @@ impl<const N: usize> Store<N> {
         in_table!(&mut self.tables, slot, |table| table.update(slot, |entry| entry.reasons.insert(reasons)));
     }
 
-    /// Exports a connection's record and forgets it.
     #[inline]
-    pub fn close(&mut self, slot: u32, cause: CloseCause, state: &mut TrackerState, out: Emit) -> Moved {
-        let key = *self.tables.key(slot);
-        let hash = state.hasher.hash(&key);
-        in_table!(&self.tables, slot, |table| state.close(table.get(slot), hash, cause, out));
-        let moved = self.remove(hash, slot, &state.hasher);
-        if cause == CloseCause::Evicted {
-            // Its later packets may join any other connection on its key.
-            let mut siblings = Vec::new();
-            self.find(&key, hash, |sibling| siblings.push(sibling));
-            if !siblings.is_empty() {
-                // Then no record begins with them, and nothing would show that it was to be remembered.
-                state.note_evicted_attempt(hash, state.clock_us);
-            }
-            siblings
-                .into_iter()
-                .for_each(|sibling| self.mark(sibling, only_reason(PartialReason::AfterEviction)));
-        }
-        moved
-    }
-
-    /// Forgets a connection whose packets another one's record will hold.
-    pub fn discard(&mut self, hash: u64, slot: u32, state: &mut TrackerState) -> Moved {
-        in_table!(&self.tables, slot, |table| state.removals.note(table.get(slot)));
-        self.remove(hash, slot, &state.hasher)
-    }
-
-    #[inline]
-    fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> Moved {
+    pub fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) -> Moved {
         self.index.remove(hash, slot);
         if is_compact(slot) {
             self.vacate::<Compact>(slot, hasher).1
         } else {
             self.vacate::<Full>(slot, hasher).1
         }
-    }
-
-    /// Closes the connections in `due`, which is sorted by descending slot, so that no removal moves
-    /// one that is still to come.
-    pub fn close_all(&mut self, due: &[Due], closer: &mut Closer, state: &mut TrackerState, out: Emit) {
-        const LOOK_AHEAD: usize = 8;
-        for (at, &Due { slot, .. }) in due.iter().enumerate() {
-            if let Some(ahead) = due.get(at + LOOK_AHEAD) {
-                self.prefetch_index(state.hasher.hash(self.tables.key(ahead.slot)));
-            }
-            // The entries at the table's end are about to move into the holes.
-            in_table!(&self.tables, slot, |table| if table.len() > 2 * LOOK_AHEAD {
-                prefetch(table.get(table.next_slot() - 2 * LOOK_AHEAD as u32));
-                self.prefetch_index(state.hasher.hash(&table.get(table.next_slot() - LOOK_AHEAD as u32).key));
-            });
-            if is_compact(slot) && closer.take(self.tables.compact.get(slot), state, out) {
-                self.remove(state.hasher.hash(self.tables.key(slot)), slot, &state.hasher);
-            } else {
-                self.close(slot, closer.cause(), state, out);
-            }
-        }
-    }
-
-    /// Closes every connection. That needs no work on the index.
-    pub fn close_rest(&mut self, cause: CloseCause, state: &mut TrackerState, out: Emit) {
-        self.close_brief(u64::MAX, cause, state, out);
-        let Tables { compact, full } = std::mem::take(self).tables;
-        let mut closer = Closer::new(cause, out);
-        compact.drain(|entry| {
-            if !closer.take(entry, state, out) {
-                state.close(entry, state.hasher.hash(&entry.key), cause, out);
-            }
-        });
-        closer.flush(out);
-        full.drain(|entry| state.close(entry, state.hasher.hash(&entry.key), cause, out));
     }
 
     pub fn shrink(&mut self, hasher: &KeyHasher) {

@@ -4,10 +4,10 @@ use crosstap_packet::batch::{BatchKey, SegmentBatch};
 use crosstap_packet::{Flags, FlowKey};
 use crosstap_slice::{PlainRun, RunReader, StepReader};
 
-use crate::Tracker;
-use crate::table::SlotHint;
+use crate::table::LookUp;
+use crate::track::outlet::Emit;
 use crate::track::siblings::SiblingSet;
-use crate::track::state::Emit;
+use crate::track::tracker::Tracker;
 
 /// Keys between two stages of a look-up: page header, entry, the entry's heap blocks, and use.
 const STAGE: usize = 8;
@@ -36,12 +36,6 @@ impl Scratch {
             + self.batch.memory_bytes()
             + (keys.capacity() + spare.capacity()) * size_of::<Queued>()
     }
-}
-
-#[derive(Clone, Copy, Default)]
-pub(crate) struct LookUp {
-    pub hash: u64,
-    pub hint: SlotHint,
 }
 
 /// A batch's keys in the order of their analysis.

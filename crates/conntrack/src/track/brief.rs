@@ -10,12 +10,11 @@
 use crosstap_packet::{Flags, Segment};
 use crosstap_tcp::{HalfOpen, Sighting};
 
-use crate::booking::next_line_us;
+use super::state::TrackerState;
+use crate::booking::lines::{closes_unswept, next_line_us};
 use crate::table::Store;
-use crate::table::entry::{Compact, EarlyReasons, Entry};
+use crate::table::entry::Entry;
 use crate::table::hash::KeyHasher;
-use crate::track::closer::Closer;
-use crate::track::state::{CloseCause, Emit, TrackerState};
 
 impl<const N: usize> Store<N> {
     /// Takes the next sightings on a key that had no entry in the tables at its look-up, if they are a brief
@@ -29,7 +28,7 @@ impl<const N: usize> Store<N> {
         state: &mut TrackerState,
     ) -> bool {
         if let Some(half_open) = self.brief.take(key, hash) {
-            slots.push(self.insert(hash, entry(key, half_open), &state.hasher));
+            slots.push(self.insert(hash, Entry::of_brief(key, half_open), &state.hasher));
         } else if self.brief.has_moved_any {
             self.find(key, hash, |slot| slots.push(slot));
         }
@@ -69,7 +68,7 @@ impl<const N: usize> Store<N> {
         (tap, first): Sighting,
         state: &mut TrackerState,
     ) -> bool {
-        let Some(half_open) = HalfOpen::open(tap, first, &state.rules) else { return false };
+        let Some(half_open) = HalfOpen::open(tap, first, state.time.rules()) else { return false };
         self.begin_brief(key, hash, first, half_open, state)
     }
 
@@ -84,12 +83,13 @@ impl<const N: usize> Store<N> {
         let &[(tap, first), .., (_, last)] = sightings else { return false };
         let may_be_brief = last.flags.any(Flags::SYN | Flags::RST)
             && last.time_us < next_line_us(first.time_us)
-            && state.closes_unswept(first.time_us, last.time_us);
-        let Some(mut half_open) = may_be_brief.then(|| HalfOpen::open(tap, first, &state.rules)).flatten()
+            && closes_unswept(first.time_us, last.time_us, &state.time);
+        let Some(mut half_open) =
+            may_be_brief.then(|| HalfOpen::open(tap, first, state.time.rules())).flatten()
         else {
             return false;
         };
-        sightings[1..].iter().all(|(tap, segment)| half_open.try_observe(*tap, segment, &state.rules))
+        sightings[1..].iter().all(|(tap, segment)| half_open.try_observe(*tap, segment, state.time.rules()))
             && self.begin_brief(key, hash, first, half_open, state)
     }
 
@@ -103,11 +103,11 @@ impl<const N: usize> Store<N> {
         half_open: HalfOpen,
         state: &mut TrackerState,
     ) -> bool {
-        let is_brief = state.closes_unswept(first.time_us, half_open.last_seen_us())
+        let is_brief = closes_unswept(first.time_us, half_open.last_seen_us(), &state.time)
             && !state.early.has_exported(first.time_us)
-            && !state.is_dormant(key, hash, first)
+            && !state.dormant.concerns(key, hash, first)
             && !state.follows_eviction(hash, first, None);
-        state.outages.note_exposure(first.time_us);
+        state.marks.note_exposure(first.time_us);
         is_brief && self.brief.push(key, hash, half_open, &state.hasher)
     }
 
@@ -117,35 +117,10 @@ impl<const N: usize> Store<N> {
             let mut log = std::mem::take(&mut self.brief);
             log.has_moved_any = true;
             log.drain(before_us, HalfOpen::first_seen_us, |key, half_open| {
-                self.insert(hasher.hash(key), entry(key, half_open), hasher);
+                self.insert(hasher.hash(key), Entry::of_brief(key, half_open), hasher);
             });
             self.brief = log;
             self.brief.shrink(hasher);
         }
     }
-
-    /// Closes those last seen before `cutoff_us`. A restore must know by that time alone that they are gone.
-    #[inline]
-    pub fn close_brief(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
-        if self.brief.earliest_us() < cutoff_us {
-            let mut closer = Closer::new(cause, out);
-            self.brief.drain(
-                cutoff_us,
-                HalfOpen::last_seen_us,
-                #[inline(always)]
-                |key, half_open| {
-                    if !closer.take_half_open(key, half_open, EarlyReasons::default(), state, out) {
-                        state.close(&entry(key, half_open), state.hasher.hash(key), cause, out);
-                    }
-                },
-            );
-            closer.flush(out);
-            self.brief.shrink(&state.hasher);
-        }
-    }
-}
-
-#[inline(always)]
-pub(crate) fn entry<const N: usize>(key: &[u8; N], half_open: HalfOpen) -> Entry<N, Compact> {
-    Entry { key: *key, sibling_id: 0, reasons: EarlyReasons::default(), conn: Compact(half_open) }
 }

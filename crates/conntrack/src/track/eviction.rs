@@ -2,14 +2,12 @@
 
 use std::ops::Range;
 
-use crosstap_tcp::MAX_HANDSHAKE_US;
-
-use crate::Tracker;
+use crate::event::CloseCause;
 use crate::table::entry::{Compact, EvictionRank, Full};
 use crate::table::paged::{Due, Table};
 use crate::table::{Store, in_table};
-use crate::track::closer::Closer;
-use crate::track::state::{CloseCause, Emit};
+use crate::track::outlet::Emit;
+use crate::track::tracker::{MAX_BUDGET_BYTES, Tracker};
 
 /// Each round frees this share of the budget more than it must, which pays for finding the oldest.
 const SLACK_SHARE: usize = 128;
@@ -29,6 +27,13 @@ struct Victim {
 }
 
 impl Tracker {
+    /// From the next `analyse` or `advance` on, each returns with [`memory_bytes`](Self::memory_bytes)
+    /// within `bytes`, or else with no connection left to evict.
+    pub fn set_budget(&mut self, bytes: usize) {
+        self.budget_bytes = bytes.min(MAX_BUDGET_BYTES);
+        self.fit_attempt_filter();
+    }
+
     #[inline]
     pub(crate) fn enforce_budget(&mut self, out: Emit) {
         if self.memory_bytes() > self.budget_bytes {
@@ -52,7 +57,7 @@ impl Tracker {
                 let wanted_bytes = excess_bytes + self.budget_bytes / SLACK_SHARE;
                 let kept_bytes =
                     if rank == EvictionRank::Open { 0 } else { self.budget_bytes / DORMANT_SHARE };
-                if self.state.evict_dormant(wanted_bytes, kept_bytes) {
+                if self.state.dormant.evict(wanted_bytes, kept_bytes, &self.state.time) {
                     continue;
                 }
                 let has_evicted = match rank {
@@ -88,13 +93,13 @@ impl Tracker {
         let full_bytes =
             self.v4.tables.full.memory_bytes() + self.v6.tables.full.memory_bytes() - self.stray_bytes();
         let bytes = (self.budget_bytes.saturating_sub(full_bytes) / 2).max(self.budget_bytes / 16);
-        self.state.filter.allow(bytes, self.state.clock_us, self.state.rules.idle_timeout_us);
+        self.state.filter.allow(bytes, self.state.time.clock_us(), self.state.time.rules().idle_timeout_us);
         self.fit_attempt_filter();
     }
 
-    pub(crate) fn fit_attempt_filter(&mut self) {
+    fn fit_attempt_filter(&mut self) {
         let attempt_bytes = (self.budget_bytes / ATTEMPT_FILTER_SHARE).min(MAX_ATTEMPT_FILTER_BYTES);
-        self.state.dormant.evicted_attempts.allow(attempt_bytes, self.state.clock_us, MAX_HANDSHAKE_US);
+        self.state.dormant.limit_filter(attempt_bytes, &self.state.time);
     }
 
     /// Evicts the longest silent connections of `rank`, for about `wanted_bytes`. False if there was none.
@@ -115,10 +120,8 @@ impl Tracker {
         victims.sort_unstable_by_key(|&Victim { due, is_v6 }| u64::from(is_v6) << 32 | u64::from(!due.slot));
         let v4_count = victims.partition_point(|victim| !victim.is_v6);
         let due: Vec<Due> = victims.into_iter().map(|victim| victim.due).collect();
-        let mut closer = Closer::new(CloseCause::Evicted, out);
-        self.v4.close_all(&due[..v4_count], &mut closer, &mut self.state, out);
-        self.v6.close_all(&due[v4_count..], &mut closer, &mut self.state, out);
-        closer.flush(out);
+        self.v4.close_all(&due[..v4_count], CloseCause::Evicted, &mut self.state, out);
+        self.v6.close_all(&due[v4_count..], CloseCause::Evicted, &mut self.state, out);
         true
     }
 

@@ -1,10 +1,15 @@
 //! Follows connections through their lives: it opens, extends, expires, evicts and resumes them.
 
 pub(crate) mod batch;
-pub(crate) mod brief;
-pub(crate) mod closer;
-pub(crate) mod dormant;
+mod brief;
+mod closing;
+pub(crate) mod due;
 mod eviction;
 mod expiry;
+mod outlet;
+mod patching;
+mod periods;
 mod siblings;
 pub(crate) mod state;
+mod step;
+pub(crate) mod tracker;

@@ -12,12 +12,15 @@ use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting, flood_goes_on};
 
-use crate::booking::next_line_us;
+use crate::booking::lines::next_line_us;
+use crate::dormant::Recall;
+use crate::event::CloseCause;
+use crate::marks::exposure::open_exposure_us;
+use crate::table::LookUp;
 use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, only_reason};
 use crate::table::{Moved, Store, in_table, is_compact};
-use crate::track::batch::LookUp;
-use crate::track::dormant::Recall;
-use crate::track::state::{CloseCause, Emit, TrackerState};
+use crate::track::outlet::Emit;
+use crate::track::state::TrackerState;
 
 /// The open connections on one key. Nearly always there is one, or none.
 pub(crate) struct SiblingSet<'a, 'b, const N: usize> {
@@ -129,7 +132,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             } else if self.is_swamped(segment.time_us) {
                 self.begin_flood(MAX_SIBLINGS - 1, *tap, segment);
             } else {
-                self.place(*tap, segment, &{ self.state.rules });
+                self.place(*tap, segment, &{ *self.state.time.rules() });
             }
             if sightings.is_empty() {
                 return;
@@ -144,11 +147,11 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let is_running = |&slot: &u32| {
             let connection = (!is_compact(slot)).then(|| &self.store.tables.full.get(slot).conn.connection);
             connection.is_some_and(|it| {
-                it.is_flooded() && flood_goes_on(it.last_seen_us(), now_us, &self.state.rules)
+                it.is_flooded() && flood_goes_on(it.last_seen_us(), now_us, self.state.time.rules())
             })
         };
         let Some(member) = self.slots.iter().rposition(is_running) else { return 0 };
-        let (rules, mut taken) = (self.state.rules, 0);
+        let (rules, mut taken) = (*self.state.time.rules(), 0);
         self.begin_piece(member, now_us);
         self.prepare_full(member);
         self.edit(member, |connection| taken = connection.count_flood(sightings, &rules));
@@ -159,7 +162,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     fn is_swamped(&self, now_us: u64) -> bool {
         let is_lost = |member| {
             self.reasons(member).contains(PartialReason::Overflow)
-                && flood_goes_on(self.last_seen_us(member), now_us, &self.state.rules)
+                && flood_goes_on(self.last_seen_us(member), now_us, self.state.time.rules())
         };
         self.slots.len() >= MAX_SIBLINGS && (0..MAX_SIBLINGS).all(is_lost)
     }
@@ -170,7 +173,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let open = Vec::from_iter((0..self.slots.len()).filter(|&member| !self.has_expired(member, now_us)));
         let record = |&member: &usize| {
             let slot = self.slots[member];
-            in_table!(&self.store.tables, slot, |table| table.get(slot).record(self.state))
+            in_table!(&self.store.tables, slot, |table| table.get(slot).record(self.state.time.rules()))
         };
         let records = Vec::from_iter(open.iter().map(record));
         flood::is_flooded(&records, open.partition_point(|&member| member < taker), now_us)
@@ -179,7 +182,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Has `member` count this segment and all that follow it closely. They may be any sibling's, so all are marked.
     #[cold]
     fn begin_flood(&mut self, member: usize, tap: TapId, segment: &Segment) {
-        let (now_us, rules) = (segment.time_us, self.state.rules);
+        let (now_us, rules) = (segment.time_us, *self.state.time.rules());
         let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
         (0..self.slots.len()).for_each(|sibling| self.propagate(taint, sibling, now_us));
         self.begin_piece(member, now_us);
@@ -193,7 +196,11 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     fn begin_piece(&mut self, member: usize, now_us: u64) {
         let slot = self.slots[member];
-        in_table!(&self.store.tables, slot, |table| self.state.begin_piece(table.get(slot), now_us));
+        in_table!(&self.store.tables, slot, |table| self.state.early.begin_piece(
+            table.get(slot),
+            now_us,
+            self.state.time.rules()
+        ));
     }
 
     fn longest_silent(&self) -> usize {
@@ -207,7 +214,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             if self.store.tables.compact.get(slot).reasons.counted() != Counted::No {
                 return self.extend_booked(slot, sightings);
             }
-            let rules = &self.state.rules;
+            let rules = self.state.time.rules();
             self.store.tables.compact.update(slot, |entry| {
                 let mut half_open = entry.conn.0;
                 let refused =
@@ -216,8 +223,8 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                 (refused.unwrap_or(sightings.len()), entry.conn.exposed_since_us())
             })
         } else {
-            let is_new_baseline = self.store.keep_baseline(slot, self.state);
-            let (table, rules) = (&mut self.store.tables.full, &self.state.rules);
+            let is_new_baseline = self.store.keep_baseline(slot, self.state, self.out);
+            let (table, rules) = (&mut self.store.tables.full, self.state.time.rules());
             let room = flood::until_review(table.get(slot).conn.connection.full_sightings());
             let sightings = &sightings[..sightings.len().min(room)];
             let (mut taken, since_us) = table.update_same_rank(slot, |conn| {
@@ -232,7 +239,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             }
             (taken, since_us)
         };
-        self.state.outages.note_exposure(since_us);
+        self.state.marks.note_exposure(since_us);
         taken
     }
 
@@ -240,14 +247,14 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline(never)]
     fn extend_booked(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
         self.store.tables.compact.update(slot, |entry| {
-            self.state.outages.note_exposure(entry.conn.exposed_since_us());
+            self.state.marks.note_exposure(entry.conn.exposed_since_us());
             let takes = |(tap, segment): &&Sighting| {
                 let mut half_open = entry.conn.0;
-                let is_taken = half_open.try_observe(*tap, segment, &self.state.rules);
+                let is_taken = half_open.try_observe(*tap, segment, self.state.time.rules());
                 if is_taken {
-                    let before = entry.as_baseline(self.state);
+                    let before = entry.as_baseline(self.state.time.rules());
                     entry.conn = Compact(half_open);
-                    self.state.book(entry, Some(&before), segment.time_us + 1, self.out);
+                    self.state.bookkeeper(self.out).book(entry, Some(&before), segment.time_us + 1);
                 }
                 is_taken
             };
@@ -258,7 +265,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Makes a member ready to take packets in its full state.
     fn prepare_full(&mut self, member: usize) {
         let slot = self.promote(member);
-        self.store.keep_baseline(slot, self.state);
+        self.store.keep_baseline(slot, self.state, self.out);
     }
 
     /// Called before `taker` takes a segment. A tainted rival that also fits may be its true owner, which
@@ -283,7 +290,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     }
 
     fn fit(&self, member: usize, tap: TapId, segment: &Segment) -> Option<Fit> {
-        self.read(member, |connection| connection.fit(tap, segment, &self.state.rules))
+        self.read(member, |connection| connection.fit(tap, segment, self.state.time.rules()))
     }
 
     /// Opens a connection beside the key's others, and returns its position among them.
@@ -331,9 +338,11 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     fn insert(&mut self, sibling_id: u8, tap: TapId, segment: &Segment, next: &[Sighting]) -> usize {
         let Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since_us } =
-            self.state.resume(self.key, self.hash, tap, segment);
+            self.state.dormant.resume(self.key, self.hash, tap, segment, &self.state.time);
+        resumed.iter().for_each(|piece| self.state.marks.note_exposure(piece.exposed_since_us));
         let is_after_eviction = self.state.follows_eviction(self.hash, segment, resumed.as_deref());
-        let TrackerState { rules, hasher, outages, .. } = &mut *self.state;
+        let TrackerState { time, hasher, marks, .. } = &mut *self.state;
+        let rules = time.rules();
         let mut reasons = EarlyReasons::default();
         if is_after_eviction || has_evicted_rival {
             reasons.insert(only_reason(PartialReason::AfterEviction));
@@ -341,7 +350,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         if may_be_dropped {
             reasons.insert(only_reason(PartialReason::Overflow));
         }
-        outages.note_exposure(segment.time_us);
+        marks.note_exposure(segment.time_us);
         let (key, mut taken) = (*self.key, 0);
         let next = &next[..next.len().min(flood::until_review(1))];
         let may_be_compact = resumed.is_none() && exposed_since_us.is_none();
@@ -369,7 +378,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         };
         if let Some(since_us) = exposed_since_us {
             conn.exposed_since_us = conn.exposed_since_us.min(since_us);
-            outages.note_exposure(since_us);
+            marks.note_exposure(since_us);
         }
         self.slots.push(self.store.insert(self.hash, Entry { key, sibling_id, reasons, conn }, hasher));
         taken
@@ -387,7 +396,8 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let now_us = opener.time_us;
         let member = self.longest_silent();
         let sibling_id = self.sibling_id(self.slots[member]);
-        let overflowed = now_us.saturating_sub(self.last_seen_us(member)) <= self.state.rules.max_skew_us;
+        let overflowed =
+            now_us.saturating_sub(self.last_seen_us(member)) <= self.state.time.rules().max_skew_us;
         if overflowed {
             let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
             (0..self.slots.len()).for_each(|member| self.propagate(taint, member, now_us));
@@ -406,12 +416,13 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     fn taint(&mut self, member: usize, now_us: u64) -> Option<Taint> {
         let mut since_us = self.exposed_since_us(member);
-        let earliest_us = self.state.silent_before_us(self.state.timeouts.resumable_since_us(since_us));
-        if self.state.outages.overlap(earliest_us..now_us + 1) {
+        let earliest_us = self.state.time.silent_before_us(self.state.time.resumable_since_us(since_us));
+        if self.state.marks.has_outage(earliest_us..now_us + 1) {
             let slot = self.slots[member];
-            since_us = in_table!(&self.store.tables, slot, |table| self
-                .state
-                .open_exposure_us(&table.get(slot).conn));
+            since_us = in_table!(&self.store.tables, slot, |table| open_exposure_us(
+                &table.get(slot).conn,
+                &self.state.time
+            ));
         }
         self.taint_since(since_us, member, now_us)
     }
@@ -419,7 +430,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     fn taint_since(&mut self, since_us: u64, member: usize, now_us: u64) -> Option<Taint> {
         let reasons = self.reasons(member);
-        let touched = self.state.outages.overlap(self.state.silent_before_us(since_us)..now_us + 1);
+        let touched = self.state.marks.has_outage(self.state.time.silent_before_us(since_us)..now_us + 1);
         ((touched || !reasons.is_empty()) && !self.has_expired(member, now_us))
             .then_some(Taint { reasons, exposed_since_us: touched.then_some(since_us) })
     }
@@ -446,21 +457,25 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         {
             let slot = self.promote(member);
             self.store.tables.full.update(slot, |entry| entry.conn.exposed_since_us = since_us);
-            self.state.outages.note_exposure(since_us);
+            self.state.marks.note_exposure(since_us);
         }
     }
 
     /// Whether a member is past its idle timeout but not yet closed. It must be treated as closed, so that
     /// records do not depend on when expiry runs.
     fn has_expired(&self, member: usize, now_us: u64) -> bool {
-        now_us >= self.state.deadline_us(self.last_seen_us(member))
+        now_us >= self.state.time.deadline_us(self.last_seen_us(member))
     }
 
     /// Makes sure that a member has full state, and returns its slot.
     fn promote(&mut self, member: usize) -> u32 {
         if is_compact(self.slots[member]) {
-            let (slot, moved) =
-                self.store.promote(self.hash, self.slots[member], &self.state.hasher, &self.state.rules);
+            let (slot, moved) = self.store.promote(
+                self.hash,
+                self.slots[member],
+                &self.state.hasher,
+                self.state.time.rules(),
+            );
             self.slots[member] = slot;
             self.follow(moved);
         }
@@ -519,14 +534,14 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
     #[inline]
     fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
         let slot = self.slots[member];
-        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.read(&self.state.rules, read))
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.read(self.state.time.rules(), read))
     }
 
     fn edit(&mut self, member: usize, edit: impl FnOnce(&mut Connection)) {
         let slot = self.promote(member);
         self.store.tables.full.update(slot, |Entry { conn, .. }| {
             edit(&mut conn.connection);
-            self.state.outages.note_exposure(conn.exposed_since_us);
+            self.state.marks.note_exposure(conn.exposed_since_us);
         });
     }
 
@@ -538,10 +553,11 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
         self.prepare_full(successor);
         let slot = self.slots[member];
         let heir = self.store.tables.full.get(self.slots[successor]);
-        in_table!(&self.store.tables, slot, |table| self.state.hand_over_piece(
+        in_table!(&self.store.tables, slot, |table| self.state.early.hand_over_piece(
             table.get(slot),
             heir,
-            now_us
+            now_us,
+            self.state.time.rules()
         ));
         self.store.hand_over(slot, self.slots[successor], now_us, self.state, self.out);
         let moved = self.store.discard(self.hash, self.slots.remove(member), self.state);

@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Side};
 use crosstap_record::{Ending, PartialReason, Record};
 use rand::prelude::*;
 
-use crate::drive::{Plan, Shard, assert_same, end_of, sorted, steps};
+use crate::drive::{Plan, Shard, assert_same, end_of, sightings_in, sorted, steps};
 use crate::traffic::{Endpoints, Sighting, in_order};
 use crate::{DEFAULTS, MS, RULES, SECOND, START_US, model, seeds, traffic};
 
@@ -34,7 +34,7 @@ fn scan(rng: &mut StdRng, count: u32) -> Vec<Sighting> {
 }
 
 #[test]
-fn batches_and_rows_give_the_same_records_and_sums() {
+fn the_bookings_of_a_scan_add_up_to_its_records_through_gaps_and_evictions() {
     for seed in seeds(60) {
         let mut rng = StdRng::seed_from_u64(seed);
         let sightings = in_order([scan(&mut rng, 400), traffic::random(&mut rng, 40)].concat());
@@ -46,11 +46,8 @@ fn batches_and_rows_give_the_same_records_and_sums() {
         let rules = [RULES, DEFAULTS, Rules { max_skew_us: 700 * MS, ..RULES }][seed as usize % 3];
         let budget_bytes = if seed % 5 == 0 { 30_000 } else { usize::MAX };
         let plan = Plan { rules, budget_bytes, ..Plan::random(&mut rng) };
-        let [(batched, batched_sums), (rows, row_sums)] = [true, false].map(|takes_bare| {
-            Plan { takes_bare, ..plan.clone() }.run_booking(&sightings, &outages, end_of(&sightings))
-        });
-        assert_same(&sorted(batched), &sorted(rows), (seed, &plan));
-        assert_eq!(batched_sums, row_sums, "{seed}");
+        let (records, _) = plan.run_booking(&sightings, &outages, end_of(&sightings));
+        assert_eq!(sightings_in(&records), sightings.len(), "{seed}");
     }
 }
 
@@ -62,7 +59,7 @@ fn a_flood_comes_in_batches_although_a_gap_lies_ahead() {
     shard.feed(&sightings);
     assert!(!shard.records.is_empty());
     assert_eq!(shard.finish(end_of(&sightings)).len(), 1000);
-    assert_eq!(shard.batched, Some(1000));
+    assert_eq!(shard.batched, 1000);
 }
 
 #[test]
@@ -73,7 +70,7 @@ fn what_begins_soon_after_a_gap_comes_in_batches_too() {
     shard.feed(&sightings);
     let records = shard.finish(end_of(&sightings));
     assert!(records.iter().all(|record| record.partial_reasons.contains(PartialReason::AfterGap)));
-    assert_eq!(shard.batched, Some(100));
+    assert_eq!(shard.batched, 100);
 }
 
 /// So many that the log's index is made anew again and again, and has full buckets.

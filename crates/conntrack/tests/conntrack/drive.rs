@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crosstap_conntrack::{Due, Output, Period, Rules, Schedule, Scratch, Tracker};
 use crosstap_packet::{Packet, TapId};
-use crosstap_record::{Bare, Booking, LinkBooking, Record};
+use crosstap_record::{Booking, LinkBooking, Record, RecordBatch};
 use crosstap_slice::{Encoder, Grid, Sharding};
 use rand::prelude::*;
 
@@ -19,18 +19,20 @@ pub struct Shard {
     pub deltas: VecDeque<(u64, Vec<u8>)>,
     pub records: Vec<Record>,
     pub sums: Sums,
-    /// How many bare connections have come in batches. `None` if it takes them as rows.
-    pub batched: Option<usize>,
+    /// How many bare connections have come as narrow rows.
+    pub batched: usize,
     schedule: Schedule,
     budget_bytes: usize,
     scratch: Scratch,
 }
 
-struct Collect<'a>(&'a mut Vec<Record>, &'a mut Sums, &'a mut Option<usize>);
+struct Collect<'a>(&'a mut Vec<Record>, &'a mut Sums, &'a mut usize);
 
 impl Output for Collect<'_> {
-    fn record(&mut self, record: &Record) {
-        self.0.push(record.clone());
+    fn write(&mut self, batch: &RecordBatch) {
+        self.0.write(batch);
+        batch.book_narrow(|booking| self.1.book(booking));
+        *self.2 += batch.narrow().len();
     }
 
     fn book(&mut self, booking: &Booking) {
@@ -39,19 +41,6 @@ impl Output for Collect<'_> {
 
     fn book_links(&mut self, booking: &LinkBooking) {
         self.1.book_links(booking);
-    }
-
-    fn takes_bare(&self) -> bool {
-        self.2.is_some()
-    }
-
-    fn bare(&mut self, rows: &[Bare]) {
-        *self.2.as_mut().unwrap() += rows.len();
-        for row in rows {
-            let record = row.record();
-            self.record(&record);
-            row.booking(&record).inspect(|booking| self.book(booking));
-        }
     }
 }
 
@@ -70,7 +59,7 @@ impl Shard {
             deltas: VecDeque::new(),
             records: Vec::new(),
             sums: Sums::default(),
-            batched: Some(0),
+            batched: 0,
             budget_bytes: usize::MAX,
             scratch: Scratch::default(),
         }
@@ -152,7 +141,6 @@ pub struct Plan {
     pub budget_bytes: usize,
     /// Later timeouts, each from a time between steps.
     pub changes: Vec<Period>,
-    pub takes_bare: bool,
     pub seed: u64,
 }
 
@@ -166,7 +154,6 @@ impl Plan {
             notice_us: *[0, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
             budget_bytes: usize::MAX,
             changes: Vec::new(),
-            takes_bare: true,
             seed: rng.random(),
         }
     }
@@ -213,7 +200,6 @@ impl Plan {
                 .collect();
             let mut shard = Shard::with_rules(schedule.clone());
             shard.set_budget(self.budget_bytes);
-            shard.batched = self.takes_bare.then_some(0);
             let mut undeclared = outages.to_vec();
             let mut declare = |shard: &mut Shard, before_us: u64| {
                 for (tap, outage) in

@@ -52,7 +52,7 @@ impl RowGroupBuilder {
 
     /// Takes as many of `rows` as fit the page, and returns how many. They are of one shape, and `like` is the record
     /// of one.
-    pub fn push_bare(
+    pub fn push_narrow(
         &mut self,
         like: &Record,
         rows: &[Bare],

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use crosstap_export::summary::{Aggregate, Measure, Scope, Servers, Summary, Wanted};
 use crosstap_export::{Exporter, Labels, PrefixGroups, decode_records, seal};
 use crosstap_packet::FlowKey;
-use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, Path, Record};
+use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, Output, Path, Record, RecordBatch};
 use rand::prelude::*;
 
 const TAPS: u16 = 9;
@@ -68,10 +68,12 @@ fn export(rows: &[Bare], is_batched: bool) -> (Vec<Record>, BTreeMap<String, Sum
     let mut exporter = Exporter::new(Arc::new(labels.clone()));
     for some in rows.chunks(100) {
         let (single, batch) = some.split_at(if is_batched { 1 } else { some.len() });
-        exporter.push_bare(batch);
+        let mut narrow = RecordBatch::default();
+        batch.iter().for_each(|&row| narrow.push_narrow(row));
+        exporter.write(&narrow);
         for row in single {
             let record = row.record();
-            exporter.push_booked(&record);
+            exporter.write(&RecordBatch::from_iter([record.clone()]));
             row.booking(&record).inspect(|booking| exporter.book(booking));
         }
     }

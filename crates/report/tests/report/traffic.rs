@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use crosstap_export::layout::{MINUTE_US, abandoned_path, minute_of};
 use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file, seal};
-use crosstap_record::{Booking, Direction, Fate, Handshake, LinkBooking, Opening, Passage, Path, Record};
+use crosstap_record::{
+    Booking, Direction, Fate, Handshake, LinkBooking, Opening, Output, Passage, Path, Record,
+};
 use crosstap_report::{Kind, Traffic, TrafficRow, latest_traffic, parse_time, report};
 use crosstap_testkit::{PushWhole, RecordMaker};
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use crosstap_export::Problem;
-use crosstap_record::{Fate, LinkBooking, Passage, Record};
+use crosstap_record::{Fate, LinkBooking, Output, Passage, Record, RecordBatch};
 use crosstap_report::text::Value;
 use crosstap_report::{Kind, find_records, report};
 use crosstap_sink::{Order, roll_up};
@@ -209,7 +209,7 @@ async fn a_summary_of_a_minute_without_records_is_no_problem_but_its_loss_is() {
     let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
     exporter.book(&booking(0));
     let alone = crosstap_export::seal("n8-0-1", vec![exporter.cut()]);
-    exporter.push_booked(record);
+    exporter.write(&RecordBatch::from_iter([record.clone()]));
     [-2, 1, 2].into_iter().for_each(|minutes| exporter.book(&booking(minutes)));
     let files = crosstap_export::seal("n8-0-2", vec![exporter.cut()]);
     assert_eq!((alone.len(), files.len()), (1, 5));

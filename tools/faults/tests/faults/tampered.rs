@@ -10,7 +10,7 @@ use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Evidence, Note, Spooled};
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Booking, Ending, Handshake, Opening, PartialReason, Path, Record};
+use crosstap_record::{Booking, Ending, Handshake, Opening, Output, PartialReason, Path, Record};
 use crosstap_slice::{Grid, Slice};
 use crosstap_timing::SECOND;
 use crosstap_verify::is_behind;

@@ -3,7 +3,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
-use crosstap_record::{PartialReason, Record};
+use crosstap_record::{Output, PartialReason, Record, RecordBatch};
 use crosstap_sink::Sink;
 use crosstap_traffic::Sample;
 use crosstap_verify::{Options, check_sink, compare_sinks, extract, labels};
@@ -14,7 +14,7 @@ async fn store(dir: &Path, name: &str, labels: Labels, records: &[Record], per_f
     let sink = Sink::open(dir.join(name).to_str().unwrap()).unwrap();
     let mut exporter = Exporter::new(Arc::new(labels));
     for (index, records) in records.chunks(per_file).enumerate() {
-        records.iter().for_each(|record| exporter.push_booked(record));
+        exporter.write(&RecordBatch::from_iter(records.iter().cloned()));
         for file in seal(&format!("n-{index}"), vec![exporter.cut()]) {
             sink.put(&file.path, file.bytes).await.unwrap();
         }

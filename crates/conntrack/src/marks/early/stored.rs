@@ -9,8 +9,7 @@ use crosstap_packet::FlowKey;
 
 use super::EarlyExports;
 use super::piece::LaterPiece;
-use crate::Tracker;
-use crate::checkpoint::coding::{put_with_length, take_with_length};
+use crate::bytes::{put_with_length, take_with_length};
 use crate::table::entry::{Entry, Tracked, allocated_bytes, flow_key};
 use crate::table::hash::KeyHasher;
 use crate::table::{Store, in_table};
@@ -147,16 +146,14 @@ impl EarlyExports {
         }
         Some(())
     }
-}
 
-impl Tracker {
     /// Ends a restore, by dropping the pieces of connections that have closed.
-    pub(crate) fn settle_early(&mut self) {
-        let (pieces, hasher) = (&mut self.state.early.pieces, &self.state.hasher);
+    pub fn settle(&mut self, v4: &Store<12>, v6: &Store<36>, hasher: &KeyHasher) {
+        let pieces = &mut self.pieces;
         for (name, kept) in std::mem::take(pieces).by_name {
             let is_open = match &name.key {
-                FlowKey::V4(key) => name.is_in(&self.v4, key, hasher),
-                FlowKey::V6(key) => name.is_in(&self.v6, key, hasher),
+                FlowKey::V4(key) => name.is_in(v4, key, hasher),
+                FlowKey::V6(key) => name.is_in(v6, key, hasher),
             };
             if is_open {
                 pieces.keep(name, kept);

@@ -9,7 +9,7 @@
 
 use crosstap_tcp::{HalfOpen, SingleSyn};
 
-use crate::checkpoint::coding::{put, take};
+use crate::bytes::{put, take};
 use crate::cpu::{prefetch, set_bits};
 use crate::table::entry::allocated_bytes;
 

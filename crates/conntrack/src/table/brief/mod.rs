@@ -9,7 +9,7 @@ use crosstap_tcp::{HalfOpen, SingleSyn};
 
 use self::block::{Block, ROWS};
 use self::index::{Index, Place};
-use crate::checkpoint::coding::{put, take};
+use crate::bytes::{put, take};
 use crate::cpu::same_key;
 use crate::table::hash::KeyHasher;
 

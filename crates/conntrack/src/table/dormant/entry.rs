@@ -8,7 +8,7 @@
 
 use crosstap_tcp::{DormantState, STATE_VERSION};
 
-use crate::checkpoint::coding::{put, put_with_length, take_with_length};
+use crate::bytes::{put, put_with_length, take_with_length};
 use crate::table::entry::MAX_SIBLINGS;
 use crate::table::hash::KeyHasher;
 

@@ -3,14 +3,13 @@
 //! There is one rule: a silence ends a record at the first instant at which it is as long as the timeout of
 //! that instant. So a longer timeout spares what is still open, and a shorter one closes the overdue at once.
 
+pub(crate) mod timeline;
+
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_tcp::{MAX_BACK_OFF_US, MAX_RETRY_SILENCE_US, Rules};
+use crosstap_tcp::Rules;
 use serde::{Deserialize, Serialize};
-
-use crate::Tracker;
-use crate::track::state::Emit;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schedule {
@@ -128,142 +127,12 @@ fn before_us(now_us: u64, limit_us: u64) -> u64 {
     now_us.checked_sub(limit_us).map_or(0, |last_due_us| last_due_us.saturating_add(1))
 }
 
-/// How far a tracker has come in its schedule. Its answers ignore the periods ahead, so they do not depend on
-/// how early it learns of them.
-pub(crate) struct Timeouts {
-    schedule: Schedule,
-    /// How many periods it has entered.
-    entered: usize,
-    current: Period,
-    /// When the next begins, or never.
-    next_us: u64,
-    /// What had lapsed when the current period began.
-    silent_before_us: u64,
-    forgotten_before_us: u64,
-}
-
-impl Timeouts {
-    /// Those of a tracker that has reached `horizon_us`.
-    pub fn at(schedule: Schedule, horizon_us: u64) -> Timeouts {
-        let entered = begun(&schedule.periods, horizon_us).len();
-        Timeouts::after(schedule, entered)
-    }
-
-    fn after(schedule: Schedule, entered: usize) -> Timeouts {
-        let current = schedule.periods[entered - 1];
-        Timeouts {
-            entered,
-            current,
-            next_us: schedule.periods.get(entered).map_or(u64::MAX, |next| next.from_us),
-            silent_before_us: schedule.silent_before_us(current.from_us),
-            forgotten_before_us: schedule.forgotten_before_us(current.from_us),
-            schedule,
-        }
-    }
-
-    pub fn schedule(&self) -> &Schedule {
-        &self.schedule
-    }
-
-    pub fn rules(&self) -> Rules {
-        self.schedule.rules(self.current)
-    }
-
-    #[inline]
-    pub fn deadline_us(&self, last_seen_us: u64) -> u64 {
-        if last_seen_us >= self.current.from_us {
-            return last_seen_us.saturating_add(self.current.idle_timeout_us);
-        }
-        lapse_us(self.entered(), last_seen_us, Period::idle_us)
-    }
-
-    #[inline]
-    pub fn silent_before_us(&self, now_us: u64) -> u64 {
-        self.lapsed_before_us(now_us, self.silent_before_us, Period::idle_us)
-    }
-
-    #[inline]
-    pub fn forgotten_before_us(&self, now_us: u64) -> u64 {
-        self.lapsed_before_us(now_us, self.forgotten_before_us, Period::remembered_us)
-    }
-
-    /// The earliest last packet of an earlier piece that a packet at `now_us` could resume; `now_us` if
-    /// nothing is remembered.
-    pub fn resumable_since_us(&self, now_us: u64) -> u64 {
-        Some(self.forgotten_before_us(now_us))
-            .filter(|&since_us| since_us < self.silent_before_us(now_us))
-            .unwrap_or(now_us)
-    }
-
-    /// The earliest first try of a handshake that a packet at `now_us` could be known to retry: its last try is
-    /// one silence back, and was remembered because of the back-off before it.
-    #[inline]
-    pub fn tried_since_us(&self, now_us: u64) -> u64 {
-        let back_us =
-            |from_us: u64, most_us| self.forgotten_before_us(from_us).max(from_us.saturating_sub(most_us));
-        back_us(back_us(now_us, MAX_RETRY_SILENCE_US), MAX_BACK_OFF_US)
-    }
-
-    #[inline]
-    fn lapsed_before_us(&self, now_us: u64, earlier_us: u64, limit_us: fn(&Period) -> u64) -> u64 {
-        if now_us >= self.current.from_us {
-            return before_us(now_us, limit_us(&self.current)).max(earlier_us);
-        }
-        lapsed_before_us(self.entered(), now_us, limit_us)
-    }
-
-    fn entered(&self) -> &[Period] {
-        &self.schedule.periods[..self.entered]
-    }
-}
-
-impl Tracker {
-    /// Takes a schedule that differs from its own only from the horizon on.
-    pub fn set_schedule(&mut self, schedule: Schedule) {
-        self.state.set_timeouts(Timeouts::at(schedule, self.state.horizon_us));
-    }
-
-    /// Enters the periods that begin before `time_us`, each after closing what was due under the one before.
-    #[inline]
-    pub(crate) fn follow_schedule(&mut self, time_us: u64, out: Emit) {
-        while self.state.timeouts.next_us < time_us {
-            self.enter_next_period(out);
-        }
-    }
-
-    #[cold]
-    fn enter_next_period(&mut self, out: Emit) {
-        self.expire(self.state.timeouts.next_us, out);
-        let state = &mut self.state;
-        let Timeouts { ref schedule, entered, current: old, .. } = state.timeouts;
-        state.set_timeouts(Timeouts::after(schedule.clone(), entered + 1));
-        for generation in &mut state.filter.generations {
-            generation.until_us = state.timeouts.moved_deadline_us(generation.until_us, old);
-            // It may now outlive the delta that holds it.
-            generation.changed = true;
-        }
-        self.end_patches();
-        self.v4.move_brief(u64::MAX, &self.state.hasher);
-        self.v6.move_brief(u64::MAX, &self.state.hasher);
-        self.v4.book_spared(&mut self.state, out);
-        self.v6.book_spared(&mut self.state, out);
-    }
-}
-
-impl Timeouts {
-    /// Until when to remember an evicted key whose deadline was worked out in an earlier period. A handshake's
-    /// retry that would have joined it then may resume it under a shorter timeout.
-    pub fn moved_deadline_us(&self, deadline_us: u64, then: Period) -> u64 {
-        let last_seen_us = deadline_us.saturating_sub(then.idle_timeout_us);
-        self.deadline_us(last_seen_us).max(deadline_us.min(last_seen_us.saturating_add(MAX_RETRY_SILENCE_US)))
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::rngs::StdRng;
     use rand::{Rng, SeedableRng};
 
+    use super::timeline::Timeline;
     use super::*;
 
     #[test]
@@ -289,7 +158,7 @@ mod tests {
                     (lapse_us(since_us, Period::idle_us), lapse_us(since_us, Period::remembered_us));
                 assert_eq!(schedule.deadline_us(since_us), closed_us, "{schedule:?}");
                 for now_us in (0..140).filter(|&now_us| schedule.at(now_us) == schedule.at(now_us + 1)) {
-                    let timeouts = Timeouts::at(schedule.clone(), now_us);
+                    let timeouts = Timeline::at(schedule.clone(), now_us, now_us);
                     assert_eq!(since_us < schedule.silent_before_us(now_us), closed_us <= now_us);
                     assert_eq!(since_us < timeouts.silent_before_us(now_us), closed_us <= now_us);
                     assert_eq!(timeouts.deadline_us(since_us) <= now_us, closed_us <= now_us);

@@ -6,15 +6,34 @@ use crate::table::entry::{Compact, Entry, EvictionRank, Tracked};
 #[derive(Default)]
 pub(crate) struct Removals {
     /// No delta holds a connection that began at or after this time. Zero unless deltas are kept.
-    pub(super) stored_before_us: u64,
+    stored_before_us: u64,
     /// Every compact and every full entry last seen before these times is gone. Eviction takes the oldest
     /// first, so two numbers stand for nearly all its removals.
-    pub(super) before_us: [u64; 2],
+    before_us: [u64; 2],
     /// Key and sibling id of each of the rest, for IPv4 and IPv6.
-    pub(super) named: [Vec<u8>; 2],
+    named: [Vec<u8>; 2],
 }
 
 impl Removals {
+    /// None yet, after a delta that has every packet before `clock_us`.
+    pub fn since(clock_us: u64) -> Removals {
+        Removals { stored_before_us: clock_us, ..Removals::default() }
+    }
+
+    pub fn since_us(&self) -> u64 {
+        self.stored_before_us
+    }
+
+    /// For compact and for full entries: those last seen before this time are gone.
+    pub fn before_us(&self) -> [u64; 2] {
+        self.before_us
+    }
+
+    /// Key and sibling id of each of the rest whose keys have `N` bytes.
+    pub fn named<const N: usize>(&self) -> &[u8] {
+        &self.named[usize::from(N > 12)]
+    }
+
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.named[0].capacity() + self.named[1].capacity()

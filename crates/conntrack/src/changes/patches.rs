@@ -18,13 +18,11 @@ use std::num::NonZeroU32;
 
 use crosstap_tcp::FlatState;
 
-use super::coding::{put, put_with_length, take, take_with_length};
-use crate::Tracker;
-use crate::table::arena::Place;
-use crate::table::entry::EarlyReasons;
-use crate::table::{Store, is_compact};
-use crate::track::batch::LookUp;
-use crate::track::state::TrackerState;
+use crate::bytes::{put, put_with_length, take, take_with_length};
+use crate::schedule::timeline::Timeline;
+use crate::table::arena::{Arena, Place};
+use crate::table::entry::{EarlyReasons, Full};
+use crate::table::paged::Table;
 
 const DISTANCE_BYTES: usize = 3;
 /// With more steps between two deltas, a patch for each costs more than one whole entry.
@@ -47,13 +45,13 @@ pub(crate) struct Patches {
     /// What they took in the last delta that had any.
     expected_bytes: usize,
     /// Working memory. While a delta is written, `before` is what its entries are measured from.
-    pub(super) before: FlatState,
-    pub(super) after: FlatState,
+    pub before: FlatState,
+    pub after: FlatState,
 }
 
 /// What a connection had before a step, beside its flat state.
 #[derive(Clone, Copy)]
-struct Unpatched {
+pub(crate) struct Unpatched {
     slot: u32,
     serial: NonZeroU32,
     reasons: EarlyReasons,
@@ -61,81 +59,51 @@ struct Unpatched {
     baseline: Option<Place>,
 }
 
-impl Tracker {
-    /// Shards with different numbers store their connections whole at different times, so that commits are of even size.
-    pub fn stagger_deltas(&mut self, shard: u16) {
+impl Patches {
+    /// Shards with different numbers end their rounds at different times.
+    pub fn stagger(&mut self, shard: u16) {
         /// Multiples of the golden ratio are spread evenly, however many are taken.
         const GOLDEN: u16 = 40_503;
-        self.state.patches.phase = shard.wrapping_mul(GOLDEN);
+        self.phase = shard.wrapping_mul(GOLDEN);
     }
 
-    /// Ends the round: the next delta stores every patched connection whole.
-    pub(crate) fn end_patches(&mut self) {
-        (self.state.patches.until_us, self.state.patches.log) = (0, Vec::new());
-        self.v4.tables.full.end_patches();
-        self.v6.tables.full.end_patches();
-    }
-}
-
-impl<const N: usize> Store<N> {
-    /// Runs `change`, which changes the connections on `key`, and writes a patch for one of them if it can.
-    /// Whatever else has changed is stored whole.
-    #[inline(always)]
-    pub fn with_patch(
-        &mut self,
-        key: &[u8; N],
-        look_up: LookUp,
-        state: &mut TrackerState,
-        change: impl FnOnce(&mut Self, &mut TrackerState),
-    ) {
-        let mut highest = None;
-        if state.patches.are_written(state.clock_us) {
-            self.find_hinted(key, look_up.hash, look_up.hint, |slot| highest = highest.max(Some(slot)));
-        }
-        self.with_patch_of(highest, state, change);
+    /// The caller sees to it that the next delta stores every patched connection whole.
+    pub fn end_round(&mut self) {
+        (self.until_us, self.log) = (0, Vec::new());
     }
 
-    /// The same for the connection in `slot`.
-    #[inline(always)]
-    pub fn with_patch_of(
-        &mut self,
-        slot: Option<u32>,
-        state: &mut TrackerState,
-        change: impl FnOnce(&mut Self, &mut TrackerState),
-    ) {
-        let slot = slot.filter(|&slot| !is_compact(slot) && state.patches.are_written(state.clock_us));
-        let unpatched = slot.and_then(|slot| self.begin_patch(slot, state));
-        change(self, state);
-        if let Some(unpatched) = unpatched {
-            self.end_patch(unpatched, state);
-        }
-    }
-
+    /// Called before a connection changes. `None` if it must be stored whole.
     #[inline(never)]
-    fn begin_patch(&self, slot: u32, state: &mut TrackerState) -> Option<Unpatched> {
-        let entry = self.tables.full.get(slot);
+    pub fn begin<const N: usize>(
+        &mut self,
+        table: &Table<N, Full>,
+        slot: u32,
+        time: &Timeline,
+    ) -> Option<Unpatched> {
+        let entry = table.get(slot);
         let (conn, serial) = (&entry.conn, entry.conn.serial?);
-        let Patches { until_us, round_serial, next_serial, .. } = state.patches;
-        let distance = state.patches.distance(serial);
+        let Patches { until_us, round_serial, next_serial, .. } = *self;
+        let distance = self.distance(serial);
         // An older whole entry is no older than the last packet, unless an earlier patch has passed this test.
         let is_kept = distance <= next_serial.wrapping_sub(round_serial)
-            || state.deadline_us(conn.connection.last_seen_us()) >= until_us;
-        (is_kept && distance >> (8 * DISTANCE_BYTES) == 0 && !self.tables.full.is_changed(slot)).then(|| {
-            conn.connection.flatten(&mut state.patches.before);
+            || time.deadline_us(conn.connection.last_seen_us()) >= until_us;
+        (is_kept && distance >> (8 * DISTANCE_BYTES) == 0 && !table.is_changed(slot)).then(|| {
+            conn.connection.flatten(&mut self.before);
             let (reasons, exposed_since_us, baseline) = (entry.reasons, conn.exposed_since_us, conn.baseline);
             Unpatched { slot, serial, reasons, exposed_since_us, baseline }
         })
     }
 
+    /// Writes the patch, unless the connection has left its slot.
     #[inline(never)]
-    fn end_patch(&mut self, old: Unpatched, state: &mut TrackerState) {
-        let Some(entry) = self.tables.full.try_get(old.slot) else { return };
+    pub fn end<const N: usize>(&mut self, old: Unpatched, table: &mut Table<N, Full>, baselines: &Arena) {
+        let Some(entry) = table.try_get(old.slot) else { return };
         let conn = &entry.conn;
         if (conn.serial, conn.exposed_since_us) != (Some(old.serial), old.exposed_since_us) {
             return;
         }
-        let distance = state.patches.distance(old.serial);
-        let Patches { log, expected_bytes, before, after, .. } = &mut state.patches;
+        let distance = self.distance(old.serial);
+        let Patches { log, expected_bytes, before, after, .. } = self;
         if log.is_empty() {
             log.reserve_exact(*expected_bytes + *expected_bytes / 8);
         }
@@ -146,15 +114,13 @@ impl<const N: usize> Store<N> {
             if (entry.reasons, conn.baseline) != (old.reasons, old.baseline) {
                 out.push(entry.reasons.0);
                 out.extend_from_slice(
-                    conn.baseline.and_then(|place| state.baselines.get(place)).unwrap_or_default(),
+                    conn.baseline.and_then(|place| baselines.get(place)).unwrap_or_default(),
                 );
             }
         });
-        self.tables.full.mark_patched(old.slot);
+        table.mark_patched(old.slot);
     }
-}
 
-impl Patches {
     #[inline]
     fn distance(&self, serial: NonZeroU32) -> u32 {
         self.next_serial.wrapping_sub(serial.get())
@@ -168,10 +134,10 @@ impl Patches {
         self.log.len()
     }
 
-    /// Whether a change up to `clock_us` is written as a patch.
+    /// Whether a change in the present step is written as a patch.
     #[inline]
-    fn are_written(&self, clock_us: u64) -> bool {
-        clock_us < self.until_us && self.steps[0].max(self.steps[1]) <= MOST_STEPS
+    pub fn are_written(&self, time: &Timeline) -> bool {
+        time.clock_us() < self.until_us && self.steps[0].max(self.steps[1]) <= MOST_STEPS
     }
 
     /// Whether there is a round that is over by `horizon_us`.
@@ -181,7 +147,7 @@ impl Patches {
     }
 
     /// Writes the patches of a delta at `horizon_us`, before its entries.
-    pub(super) fn put(&mut self, horizon_us: u64, idle_timeout_us: u64, out: &mut Vec<u8>) {
+    pub fn put(&mut self, horizon_us: u64, idle_timeout_us: u64, out: &mut Vec<u8>) {
         self.steps = [0, self.steps[0]];
         self.before.set_typical(horizon_us);
         if self.until_us == 0 {
@@ -201,7 +167,7 @@ impl Patches {
 
     /// The serial of the next full entry in a delta.
     #[inline]
-    pub(super) fn take_serial(&mut self) -> Option<NonZeroU32> {
+    pub fn take_serial(&mut self) -> Option<NonZeroU32> {
         let serial = NonZeroU32::new(self.next_serial);
         self.next_serial = self.next_serial.wrapping_add(1);
         serial
@@ -210,7 +176,7 @@ impl Patches {
 
 /// What [`Patches::put`] wrote.
 #[derive(Clone, Copy)]
-pub(super) struct StoredPatches<'a> {
+pub(crate) struct StoredPatches<'a> {
     until_us: u64,
     round_serial: u32,
     first_serial: u32,
@@ -241,10 +207,10 @@ impl<'a> StoredPatches<'a> {
 }
 
 /// A serial, and the rest of a patch.
-pub(super) type Patch<'a> = (u32, &'a [u8]);
+pub type Patch<'a> = (u32, &'a [u8]);
 
 /// The patches that a restore needs: by serial, and then oldest first.
-pub(super) struct SortedPatches<'a>(Vec<Patch<'a>>);
+pub(crate) struct SortedPatches<'a>(Vec<Patch<'a>>);
 
 impl<'a> SortedPatches<'a> {
     /// `deltas` are oldest first.

@@ -9,22 +9,36 @@ use crosstap_record::PartialReason;
 use crosstap_tcp::{Connection, MAX_HANDSHAKE_US};
 
 use super::Dormant;
+use crate::schedule::timeline::Timeline;
 use crate::table::entry::Full;
-use crate::track::state::TrackerState;
 
 /// One part in this many is evicted when a table has no slots left.
 const FULL_SHARE: usize = 128;
 
-impl TrackerState {
+impl Dormant {
+    /// How many were evicted over the shard's whole life.
+    pub fn evicted(&self) -> u64 {
+        self.evicted
+    }
+
+    pub fn count_evicted(&mut self, connections: usize) {
+        self.evicted = self.evicted.saturating_add(connections as u64);
+    }
+
+    /// Sets the memory of the filter of evicted attempts.
+    pub fn limit_filter(&mut self, bytes: usize, time: &Timeline) {
+        self.evicted_attempts.allow(bytes, time.clock_us(), MAX_HANDSHAKE_US);
+    }
+
     /// Evicts the longest silent ones, strays first and then attempts, until they have freed `wanted_bytes` or are down to
     /// `kept_bytes`. False if there was none to evict.
-    pub fn evict_dormant(&mut self, wanted_bytes: usize, kept_bytes: usize) -> bool {
-        let bytes = wanted_bytes.min(self.dormant.table_bytes().saturating_sub(kept_bytes));
-        let count = self.dormant.len();
+    pub fn evict(&mut self, wanted_bytes: usize, kept_bytes: usize, time: &Timeline) -> bool {
+        let bytes = wanted_bytes.min(self.table_bytes().saturating_sub(kept_bytes));
+        let count = self.len();
         if bytes == 0 || count == 0 {
             return false;
         }
-        let Dormant { established, attempts, strays, evicted_attempts, .. } = &mut self.dormant;
+        let Dormant { established, attempts, strays, evicted_attempts, .. } = self;
         let are_attempts = strays.len() == 0 && attempts.len() > 0;
         let (table, others) = match (strays.len(), attempts.len()) {
             (0, 0) => (established, None),
@@ -40,36 +54,36 @@ impl TrackerState {
             let hash = entry.hash(&self.hasher);
             has_rival |=
                 others.is_none_or(|others| others.iter().any(|other| other.holds(entry.key(), hash)));
-            if until_us > self.horizon_us && !entry.is_trace() && entry.connection().may_retry_handshake() {
+            if until_us > time.horizon_us() && !entry.is_trace() && entry.connection().may_retry_handshake() {
                 evicted_attempts.insert(hash, until_us);
             }
         });
         if let Some((first_us, last_us)) = seen_us.filter(|_| !are_attempts) {
-            self.note_evicted(first_us, has_rival);
-            self.note_evicted(last_us, has_rival);
+            self.note_evicted(first_us, has_rival, time);
+            self.note_evicted(last_us, has_rival, time);
         }
-        self.dormant.evicted = self.dormant.evicted.saturating_add((count - self.dormant.len()) as u64);
+        self.count_evicted(count - self.len());
         true
     }
 
     /// Evicts until every table has a slot for one more, whatever the budget allows.
     #[inline]
-    pub(super) fn make_dormant_room(&mut self) {
-        while self.dormant.tables().iter().any(|table| table.is_full()) {
-            self.evict_dormant(self.dormant.table_bytes() / FULL_SHARE, 0);
+    pub(super) fn make_room(&mut self, time: &Timeline) {
+        while self.tables().iter().any(|table| table.is_full()) {
+            self.evict(self.table_bytes() / FULL_SHARE, 0, time);
         }
     }
 
     /// Notes the eviction of an established connection or a stray, which will not be known again. `is_rival` is false
     /// if it cannot have come before a dormant connection that stays.
-    pub fn note_evicted(&mut self, last_seen_us: u64, is_rival: bool) {
+    pub fn note_evicted(&mut self, last_seen_us: u64, is_rival: bool, time: &Timeline) {
         // What follows within the idle timeout would have kept it remembered for longer.
-        let until_us = self.deadline_us(last_seen_us);
+        let until_us = time.deadline_us(last_seen_us);
         if is_rival {
-            self.dormant.evicted_rivals_until_us = self.dormant.evicted_rivals_until_us.max(until_us);
+            self.evicted_rivals_until_us = self.evicted_rivals_until_us.max(until_us);
         }
-        let seen_us = &mut self.dormant.evicted_seen_us;
-        if seen_us.end <= self.timeouts.forgotten_before_us(self.horizon_us) {
+        let seen_us = &mut self.evicted_seen_us;
+        if seen_us.end <= time.forgotten_before_us(time.horizon_us()) {
             seen_us.start = last_seen_us;
         }
         *seen_us = seen_us.start.min(last_seen_us)..seen_us.end.max(until_us);
@@ -77,42 +91,44 @@ impl TrackerState {
 
     /// Notes that a handshake on this key may be retried, and will not be known again.
     pub fn note_evicted_attempt(&mut self, hash: u64, last_seen_us: u64) {
-        self.dormant.evicted_attempts.insert(hash, retries_until_us(last_seen_us));
+        self.evicted_attempts.insert(hash, retries_until_us(last_seen_us));
     }
 
-    /// Whether the record that `opener` begins, perhaps as a `resumed` piece, might differ had nothing been evicted.
+    /// Whether the record that `opener` begins, perhaps as a `resumed` piece, might differ had no connection been
+    /// evicted that could resume.
     #[inline]
-    pub fn follows_eviction(&mut self, hash: u64, opener: &Segment, resumed: Option<&Full>) -> bool {
-        if self.filter.contains(hash, opener.time_us) {
-            // Eviction may have cut a handshake into parts, none of which shows that a late retry is due.
-            self.note_evicted_attempt(hash, opener.time_us);
-            return true;
-        }
+    pub fn follows_eviction(
+        &self,
+        hash: u64,
+        opener: &Segment,
+        resumed: Option<&Full>,
+        time: &Timeline,
+    ) -> bool {
         match resumed {
-            Some(piece) => self.may_be_evicted_ones(&piece.connection, hash),
-            None => self.may_resume_evicted(hash, opener),
+            Some(piece) => self.may_be_evicted_ones(&piece.connection, hash, time),
+            None => self.may_resume_evicted(hash, opener, time),
         }
     }
 
     /// Whether `opener` might have resumed a connection, had that not been evicted.
     #[inline]
-    fn may_resume_evicted(&self, hash: u64, opener: &Segment) -> bool {
-        let (seen_us, now_us) = (&self.dormant.evicted_seen_us, opener.time_us);
+    fn may_resume_evicted(&self, hash: u64, opener: &Segment, time: &Timeline) -> bool {
+        let (seen_us, now_us) = (&self.evicted_seen_us, opener.time_us);
         let may_be_established = || {
-            let from_us = seen_us.start.max(self.timeouts.forgotten_before_us(now_us));
-            from_us < seen_us.end.min(self.silent_before_us(now_us))
+            let from_us = seen_us.start.max(time.forgotten_before_us(now_us));
+            from_us < seen_us.end.min(time.silent_before_us(now_us))
         };
-        self.dormant.evicted_attempts.contains(hash, now_us)
+        self.evicted_attempts.contains(hash, now_us)
             || (seen_us.end > 0 && !is_of_handshake(opener) && may_be_established())
     }
 
     /// Whether a new later `piece` follows an eviction, or might have resumed a newer connection on its key, had
     /// that not been evicted.
-    fn may_be_evicted_ones(&self, piece: &Connection, hash: u64) -> bool {
-        let closed_us = piece.silent_since_us().map(|since_us| self.deadline_us(since_us));
+    fn may_be_evicted_ones(&self, piece: &Connection, hash: u64, time: &Timeline) -> bool {
+        let closed_us = piece.silent_since_us().map(|since_us| time.deadline_us(since_us));
         piece.inherited_reasons().contains(PartialReason::AfterEviction)
-            || self.dormant.evicted_attempts.contains(hash, piece.first_seen_us())
-            || closed_us.is_some_and(|closed_us| self.dormant.evicted_rivals_until_us > closed_us)
+            || self.evicted_attempts.contains(hash, piece.first_seen_us())
+            || closed_us.is_some_and(|closed_us| self.evicted_rivals_until_us > closed_us)
     }
 }
 
@@ -129,14 +145,15 @@ pub(super) fn is_of_handshake(segment: &Segment) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_packet::{FlowKey, Packet, Side};
-    use crosstap_record::Record;
-    use crosstap_slice::Encoder;
+    use crosstap_packet::Side;
     use crosstap_tcp::Rules;
 
     use super::*;
+    use crate::event::{CloseCause, Closed};
+    use crate::marks::Marks;
     use crate::table::dormant::entry::DormantEntry;
-    use crate::{Scratch, Tracker};
+    use crate::table::entry::Entry;
+    use crate::table::hash::KeyHasher;
 
     const SECOND: u64 = 1_000_000;
     const NOW_US: u64 = 10_000 * SECOND;
@@ -145,29 +162,32 @@ mod tests {
     fn a_table_without_slots_evicts_whatever_its_budget() {
         const PAGES: u32 = 1 << 20;
         let rules = Rules { idle_timeout_us: SECOND, resume_window_us: 2 * NOW_US, max_skew_us: 0 };
-        let (mut tracker, mut out) = (Tracker::new(rules, [0; 16]), |_: &Record| {});
-        tracker.advance(NOW_US, &mut out);
+        let (time, hasher) = (Timeline::at(rules.into(), NOW_US, NOW_US), KeyHasher::new([0; 16]));
+        let mut dormant = Dormant::new(hasher.clone());
         // Entries of different deltas share no page.
         for number in 0..PAGES {
             let (mut key, mut bytes) = ([1; 12], Vec::new());
             key[..4].copy_from_slice(&number.to_le_bytes());
             DormantEntry::put((&key, 0), number.into(), 0, &mut bytes, |_| {});
-            let (entry, state) = (DormantEntry::take(&mut &bytes[..]).unwrap(), &mut tracker.state);
-            state.dormant.established.insert(entry, Some(number.into()), &state.hasher);
+            dormant.established.insert(
+                DormantEntry::take(&mut &bytes[..]).unwrap(),
+                Some(number.into()),
+                &hasher,
+            );
         }
-        let key = FlowKey::V4([10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1]);
         let segment =
             Segment { time_us: NOW_US, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
-        let packets =
-            [Side::Low, Side::High].map(|sender| Packet { key, segment: Segment { sender, ..segment } });
-        let slice = Encoder::default().encode(&packets, NOW_US).to_vec();
-        tracker.analyse(&mut Scratch::default(), NOW_US..NOW_US + 1, &[(0, &slice)], &mut out);
-        tracker.advance(NOW_US + 2 * SECOND, &mut out);
+        let mut connection = Connection::open(0, &Segment { sender: Side::Low, ..segment }, &rules);
+        connection.observe(0, &Segment { sender: Side::High, ..segment }, &rules);
+        let key = [10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1];
+        let entry = &Entry { key, sibling_id: 0, reasons: Default::default(), conn: Full::new(connection) };
+        let (hash, record, window) = (hasher.hash(&key), &entry.record(&rules), NOW_US..NOW_US + SECOND);
+        let closed =
+            Closed { entry, hash, cause: CloseCause::Idle, record, own_ending: record.ending, window };
+        dormant.handle_closed(&closed, None, &mut Marks::default(), &time);
 
-        let stats = tracker.stats();
-        assert_eq!(stats.dormant + stats.evicted_dormant, u64::from(PAGES) + 1);
-        assert!((1..u64::from(PAGES) / 50).contains(&stats.evicted_dormant), "{stats:?}");
-        let FlowKey::V4(key) = key else { unreachable!() };
-        assert!(tracker.state.dormant.established.holds(&key, tracker.state.hasher.hash(&key)));
+        assert_eq!(dormant.len() as u64 + dormant.evicted(), u64::from(PAGES) + 1);
+        assert!((1..u64::from(PAGES) / 50).contains(&dormant.evicted()), "{}", dormant.evicted());
+        assert!(dormant.established.holds(&key, hash));
     }
 }

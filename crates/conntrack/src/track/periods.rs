@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
-use super::MINUTE_US;
+use super::outlet::Emit;
+use super::state::TrackerState;
 use crate::cpu::prefetch;
-use crate::table::entry::{Compact, Counted, Full, Tracked};
+use crate::table::entry::{Compact, Full, Tracked};
 use crate::table::{Store, Stored, in_table};
-use crate::track::state::{Emit, TrackerState};
 
 impl<const N: usize> Store<N> {
-    /// Runs the sweeps of the lines after `state.horizon_us`, up to `horizon_us`.
+    /// Runs the sweeps of the lines after the horizon, up to `horizon_us`.
     pub fn book_due(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
         self.book_table::<Compact>(horizon_us, state, out);
         self.book_table::<Full>(horizon_us, state, out);
@@ -21,7 +21,10 @@ impl<const N: usize> Store<N> {
             Compact::FIRST_SLOT..self.tables.compact.next_slot(),
             Full::FIRST_SLOT..self.tables.full.next_slot(),
         ];
-        slots.into_iter().flatten().for_each(|slot| self.book_earlier(slot, state.horizon_us, state, out));
+        slots
+            .into_iter()
+            .flatten()
+            .for_each(|slot| self.book_earlier(slot, state.time.horizon_us(), state, out));
     }
 
     fn book_table<S: Stored>(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
@@ -37,14 +40,18 @@ impl<const N: usize> Store<N> {
             {
                 table.try_get(slot + SCAN_AHEAD).into_iter().for_each(prefetch);
                 let entry = table.get(slot);
-                if state.sweep_line_us(entry, state.horizon_us).is_some_and(|line_us| line_us <= horizon_us) {
+                if entry
+                    .sweep_line_us(state.time.horizon_us(), &state.time)
+                    .is_some_and(|line_us| line_us <= horizon_us)
+                {
                     entry.conn.prefetch_heap();
                     due.push_back(slot);
                 }
             }
             let Some(slot) = due.pop_front() else { return };
             self.with_patch_of(Some(slot), state, |store, state| {
-                S::table(&mut store.tables).update(slot, |entry| state.book_lines(entry, horizon_us, out));
+                S::table(&mut store.tables)
+                    .update(slot, |entry| state.bookkeeper(out).book_lines(entry, horizon_us));
             });
         }
     }
@@ -59,45 +66,33 @@ impl<const N: usize> Store<N> {
 
     #[inline(never)]
     fn book_overdue(&mut self, slot: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
-        in_table!(&mut self.tables, slot, |table| table.update(slot, |entry| {
-            // A step may reach past a line whose sweep is still to come. The result must be that sweep's.
-            state.book_lines(entry, now_us, out);
-            let is_open = now_us < state.deadline_us(entry.conn.last_seen_us());
-            let is_first_minute = entry.conn.first_seen_us() / MINUTE_US == now_us / MINUTE_US;
-            let can_wait = entry.reasons.counted() == Counted::No
-                && now_us < entry.count_line_us()
-                && (is_first_minute || entry.conn.baseline().is_some());
-            if is_open && entry.has_unbooked() && !can_wait {
-                state.book(entry, None, now_us + 1, out);
-            }
-        }));
+        let mut keeper = state.bookkeeper(out);
+        in_table!(&mut self.tables, slot, |table| table
+            .update(slot, |entry| keeper.book_overdue(entry, now_us)));
     }
 
     /// Passes what the entry in `slot` has booked to the full one in `successor`, which takes over its packets.
     pub fn hand_over(&mut self, slot: u32, successor: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
-        let booked = in_table!(&self.tables, slot, |table| state.withdraw(table.get(slot), now_us, out));
-        let Some(booked) = booked else { return };
-        self.tables.full.update(successor, |entry| {
-            let mut own = entry.booked(&entry.record(state), &state.baselines).unwrap_or_default();
-            own.add_traffic(&booked);
-            entry.conn.baseline = Some(state.store_baseline(&own, now_us));
-        });
+        let mut keeper = state.bookkeeper(out);
+        if let Some(booked) = in_table!(&self.tables, slot, |table| keeper.withdraw(table.get(slot), now_us))
+        {
+            self.tables.full.update(successor, |entry| keeper.inherit(entry, &booked, now_us));
+        }
     }
 
     /// Gives a full entry that is booked up to date its baseline, before it takes a packet. False if it needs none.
     #[inline]
-    pub fn keep_baseline(&mut self, slot: u32, state: &mut TrackerState) -> bool {
+    pub fn keep_baseline(&mut self, slot: u32, state: &mut TrackerState, out: Emit) -> bool {
         let lacks_it = !self.tables.full.get(slot).has_unbooked();
         if lacks_it {
-            self.add_baseline(slot, state);
+            self.add_baseline(slot, state, out);
         }
         lacks_it
     }
 
     #[inline(never)]
-    fn add_baseline(&mut self, slot: u32, state: &mut TrackerState) {
-        let baseline = self.tables.full.get(slot).as_baseline(state);
-        let place = state.store_baseline(&baseline, state.clock_us);
+    fn add_baseline(&mut self, slot: u32, state: &mut TrackerState, out: Emit) {
+        let place = state.bookkeeper(out).keep_baseline(self.tables.full.get(slot));
         self.tables.full.update_same_rank(slot, |conn| conn.baseline = Some(place));
     }
 }

@@ -1,5 +1,7 @@
 //! Remembers the keys of evicted connections for as long as a packet could still have joined them.
 
+mod stored;
+
 use crate::table::entry::allocated_bytes;
 use crate::table::hash::{mix, scale};
 
@@ -16,8 +18,8 @@ const GENERATIONS: usize = 8;
 #[derive(Default)]
 pub(crate) struct EvictionFilter {
     /// Oldest first. Keys go into the last.
-    pub generations: Vec<Generation>,
-    pub next_id: u64,
+    generations: Vec<Generation>,
+    next_id: u64,
     block_bytes: usize,
     allowance: Allowance,
 }
@@ -31,26 +33,26 @@ struct Allowance {
     span_us: u64,
 }
 
-pub(crate) struct Generation {
-    pub id: u64,
-    pub begun_us: u64,
+struct Generation {
+    id: u64,
+    begun_us: u64,
     /// No packet from this time on could have joined any of its connections.
-    pub until_us: u64,
-    pub keys: u64,
+    until_us: u64,
+    keys: u64,
     /// At least one.
-    pub blocks: Box<[Block]>,
-    pub changed: bool,
+    blocks: Box<[Block]>,
+    changed: bool,
 }
 
 impl Generation {
     /// Whether it is still needed at `time_us`.
-    pub fn outlives(&self, time_us: u64) -> bool {
+    fn outlives(&self, time_us: u64) -> bool {
         self.until_us > time_us
     }
 }
 
 /// A key sets one bit in each word.
-pub(crate) type Block = [u64; 8];
+type Block = [u64; 8];
 
 impl EvictionFilter {
     #[inline]
@@ -88,7 +90,7 @@ impl EvictionFilter {
     }
 
     /// Adds a generation, unless there is one with its id.
-    pub fn add(&mut self, new: Generation) {
+    fn add(&mut self, new: Generation) {
         if let Err(at) = self.generations.binary_search_by_key(&new.id, |generation| generation.id) {
             self.generations.insert(at, new);
             self.recount();
@@ -115,6 +117,15 @@ impl EvictionFilter {
             self.generations.retain(|generation| generation.outlives(horizon_us));
             self.generations.shrink_to_fit();
             self.recount();
+        }
+    }
+
+    /// Gives each generation the end that `moved` makes of its own, after a change of the timeouts.
+    pub fn move_ends(&mut self, moved: impl Fn(u64) -> u64) {
+        for generation in &mut self.generations {
+            generation.until_us = moved(generation.until_us);
+            // It may now outlive the delta that holds it.
+            generation.changed = true;
         }
     }
 

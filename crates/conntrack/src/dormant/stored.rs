@@ -12,19 +12,24 @@
 
 use std::collections::BTreeSet;
 
-use super::coding::{put, put_with_length, take, take_with_length};
-use super::filter::{load_filter, put_filter};
+use super::{Dormant, swept_before_us};
+use crate::bytes::{put, put_with_length, take, take_with_length};
+use crate::schedule::timeline::Timeline;
 use crate::table::dormant::entry::{DormantEntry, take_name};
 use crate::table::dormant::{Changes, DormantTable};
 use crate::table::hash::KeyHasher;
-use crate::track::dormant::Dormant;
-use crate::track::state::TrackerState;
 
-impl TrackerState {
-    pub(super) fn dormant_bytes_estimate(&self) -> usize {
-        let Dormant { established, attempts, strays, evicted_attempts, .. } = &self.dormant;
-        let elapsed_us = self.horizon_us.saturating_sub(self.removals.stored_before_us);
-        let rewritten = (elapsed_us as f64 / self.rules.idle_timeout_us as f64).min(1.0);
+impl Dormant {
+    /// Called before a delta that must need no earlier one.
+    pub fn forget_stored(&mut self) {
+        self.evicted_attempts.forget_stored();
+    }
+
+    /// `since_us` is when the last delta was taken.
+    pub fn delta_bytes_estimate(&self, since_us: u64, time: &Timeline) -> usize {
+        let Dormant { established, attempts, strays, evicted_attempts, .. } = self;
+        let elapsed_us = time.horizon_us().saturating_sub(since_us);
+        let rewritten = (elapsed_us as f64 / time.rules().idle_timeout_us as f64).min(1.0);
         let of_table = |table: &DormantTable| {
             let stored_bytes = table.page_bytes().saturating_sub(table.changes.added_bytes);
             table.changes.added_bytes
@@ -34,32 +39,31 @@ impl TrackerState {
         128 + of_table(established) + of_table(attempts) + of_table(strays) + evicted_attempts.changed_bytes()
     }
 
-    pub(super) fn put_dormant(&mut self, needed_from_us: u64, out: &mut Vec<u8>) {
-        let deleted_us = self.deadline_us(self.horizon_us);
-        let Dormant { established, attempts, strays, evicted, evicted_seen_us, evicted_attempts, .. } =
-            &mut self.dormant;
+    /// Appends its part of a delta, which makes those before `needed_from_us` needless.
+    pub fn put(&mut self, needed_from_us: u64, time: &Timeline, out: &mut Vec<u8>) {
+        let Dormant { established, attempts, strays, evicted, evicted_seen_us, evicted_attempts, .. } = self;
         put(out, [*evicted, evicted_seen_us.start, evicted_seen_us.end]);
-        put_filter(evicted_attempts, deleted_us, out);
+        evicted_attempts.put(time.delta_lifetime_us().end, out);
         for table in [established, attempts, strays] {
             let Changes { resumed, evicted_before_us, .. } = std::mem::take(&mut table.changes);
             put(out, [evicted_before_us]);
             put_with_length(out, |out| out.extend_from_slice(&resumed));
-            put_with_length(out, |out| table.store_due(needed_from_us, self.horizon_us, out));
+            put_with_length(out, |out| table.store_due(needed_from_us, time.horizon_us(), out));
         }
-        put(out, [self.dormant.evicted_rivals_until_us]);
+        put(out, [self.evicted_rivals_until_us]);
     }
 }
 
 /// The dormant entries that the deltas read so far have made void in all earlier ones.
-pub(super) struct GoneDormant<'a> {
+pub(crate) struct GoneDormant<'a> {
     /// By table: those last seen before these times.
     before_us: [u64; 3],
     resumed: BTreeSet<&'a [u8]>,
 }
 
 impl<'a> GoneDormant<'a> {
-    pub fn new(state: &TrackerState) -> Self {
-        GoneDormant { before_us: state.swept_before_us(), resumed: BTreeSet::new() }
+    pub fn new(time: &Timeline) -> Self {
+        GoneDormant { before_us: swept_before_us(time), resumed: BTreeSet::new() }
     }
 
     /// Reads the part of the delta that was taken at `stored_us`, in `version`.
@@ -68,24 +72,23 @@ impl<'a> GoneDormant<'a> {
         input: &mut &'a [u8],
         stored_us: u64,
         version: u8,
-        state: &mut TrackerState,
+        dormant: &mut Dormant,
+        time: &Timeline,
     ) -> Option<()> {
-        if stored_us < state.silent_before_us(state.horizon_us) {
+        if stored_us < time.silent_before_us(time.horizon_us()) {
             self.before_us = [u64::MAX; 3];
         }
-        let lifetime_us = state.horizon_us..state.deadline_us(state.horizon_us);
-        let dormant = &mut state.dormant;
         let [evicted, from_us, until_us] = take(input)?;
         dormant.evicted = dormant.evicted.max(evicted);
         if until_us > dormant.evicted_seen_us.end {
             dormant.evicted_seen_us = from_us..until_us;
         }
-        load_filter(&mut dormant.evicted_attempts, input, lifetime_us, |until_us| until_us)?;
-        self.load_table(input, 0, stored_us, &mut dormant.established, &state.hasher)?;
-        self.load_table(input, 1, stored_us, &mut dormant.attempts, &state.hasher)?;
+        dormant.evicted_attempts.load(input, time.delta_lifetime_us(), |until_us| until_us)?;
+        self.load_table(input, 0, stored_us, &mut dormant.established, &dormant.hasher)?;
+        self.load_table(input, 1, stored_us, &mut dormant.attempts, &dormant.hasher)?;
         let mut rivals_until_us = until_us;
         if version >= 3 {
-            self.load_table(input, 2, stored_us, &mut dormant.strays, &state.hasher)?;
+            self.load_table(input, 2, stored_us, &mut dormant.strays, &dormant.hasher)?;
             [rivals_until_us] = take(input)?;
         }
         dormant.evicted_rivals_until_us = dormant.evicted_rivals_until_us.max(rivals_until_us);

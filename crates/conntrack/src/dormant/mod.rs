@@ -4,19 +4,24 @@
 //! is partial if it would have been known as a later one with more memory or with nothing missing.
 
 mod eviction;
+pub(crate) mod stored;
 
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
-use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
+use crosstap_record::{Ending, PartialReason, PartialScope, Record};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
 
 use self::eviction::is_of_handshake;
+use crate::event::{CloseCause, Closed};
+use crate::marks::Marks;
+use crate::marks::exposure::exposure_us;
+use crate::schedule::timeline::Timeline;
 use crate::table::dormant::DormantTable;
 use crate::table::dormant::entry::DormantEntry;
-use crate::table::entry::{Entry, Full, Tracked, flow_key};
+use crate::table::entry::{Full, Tracked, flow_key};
 use crate::table::filter::EvictionFilter;
-use crate::track::state::{CloseCause, TrackerState};
+use crate::table::hash::KeyHasher;
 
 /// Forgotten entries are swept out at multiples of this time.
 const SWEEP_US: u64 = 1 << 22;
@@ -26,21 +31,21 @@ const ESTABLISHED: usize = 0;
 const ATTEMPTS: usize = 1;
 const STRAYS: usize = 2;
 
-#[derive(Default)]
 pub(crate) struct Dormant {
-    pub established: DormantTable,
+    established: DormantTable,
     /// Handshakes that are still being retried. They are few and apart, so that a new SYN's look-up stays in the
     /// cache.
-    pub attempts: DormantTable,
+    attempts: DormantTable,
     /// They resume like established connections. They are apart so that a flood of them is evicted first.
-    pub strays: DormantTable,
+    strays: DormantTable,
     /// How many were evicted over the shard's whole life.
-    pub evicted: u64,
+    evicted: u64,
     /// Covers the last packets of all evicted connections that could resume, dormant or not, except attempts.
-    pub evicted_seen_us: Range<u64>,
+    evicted_seen_us: Range<u64>,
     /// The end of that range, leaving out the strays that were alone on their keys.
-    pub evicted_rivals_until_us: u64,
-    pub evicted_attempts: EvictionFilter,
+    evicted_rivals_until_us: u64,
+    evicted_attempts: EvictionFilter,
+    hasher: KeyHasher,
     scratch: Vec<u8>,
 }
 
@@ -55,12 +60,31 @@ pub(crate) struct Recall {
     pub may_be_dropped: bool,
     /// It passed over a newer one that knows less than it would have without an eviction.
     pub has_evicted_rival: bool,
-    /// It may belong to one that has [left a trace](TrackerState::leave_trace), and shares this exposure with it.
+    /// It may belong to one that has [left a trace](Dormant::leave_trace), and shares this exposure with it.
     pub exposed_since_us: Option<u64>,
 }
 
 impl Dormant {
-    pub fn tables(&self) -> [&DormantTable; 3] {
+    pub fn new(hasher: KeyHasher) -> Dormant {
+        let (established, attempts, strays, evicted_attempts) = Default::default();
+        Dormant {
+            established,
+            attempts,
+            strays,
+            evicted: 0,
+            evicted_seen_us: 0..0,
+            evicted_rivals_until_us: 0,
+            evicted_attempts,
+            hasher,
+            scratch: Vec::new(),
+        }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.tables().into_iter().flat_map(DormantTable::entries).map(|entry| entry.key())
+    }
+
+    fn tables(&self) -> [&DormantTable; 3] {
         [&self.established, &self.attempts, &self.strays]
     }
 
@@ -82,77 +106,42 @@ impl Dormant {
         let entries = self.tables().into_iter().flat_map(DormantTable::entries);
         entries.map(|entry| entry.exposed_since_us()).min().unwrap_or(u64::MAX)
     }
-}
 
-impl TrackerState {
-    /// An outage that ends within one idle timeout before this time, or later, may have changed the record. A
-    /// connection that was picked up midway may have had an earlier piece, anywhere in the resume window.
+    /// Remembers a connection if it may resume. Its record is counted under `scope`.
     #[inline]
-    pub fn exposure_us(&self, conn: &impl Tracked, record: &Record) -> u64 {
-        let is_picked_up = record.handshake == Handshake::Midstream && record.resumed_from_us.is_none();
-        self.exposure_if_us(is_picked_up, conn)
-    }
-
-    /// The same without a record.
-    #[inline]
-    pub fn open_exposure_us(&self, conn: &impl Tracked) -> u64 {
-        self.exposure_if_us(conn.connection().is_some_and(Connection::is_picked_up), conn)
-    }
-
-    #[inline]
-    fn exposure_if_us(&self, is_picked_up: bool, conn: &impl Tracked) -> u64 {
-        let since_us = conn.exposed_since_us();
-        if is_picked_up {
-            since_us.min(self.timeouts.resumable_since_us(conn.first_seen_us()))
-        } else {
-            since_us
+    pub fn handle_closed<const N: usize, S: Tracked>(
+        &mut self,
+        closed: &Closed<N, S>,
+        scope: Option<PartialScope>,
+        marks: &mut Marks,
+        time: &Timeline,
+    ) {
+        if can_resume(&closed.entry.conn, closed.record, time) {
+            self.fall_silent(closed, scope, time);
+        } else if matches!(closed.cause, CloseCause::Idle | CloseCause::Evicted) {
+            self.leave_trace(closed, marks, time);
         }
-    }
-
-    /// Marks a record if an outage before `window` may have hidden earlier tries of its handshake. Nothing in a slow
-    /// retry says that it is one, so this holds for every connection that begins within a back-off of the outage.
-    #[inline]
-    pub fn mark_hidden_tries(&mut self, record: &mut Record, window: Range<u64>) {
-        let began_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
-        if self.may_hide_tries(began_us, window) {
-            record.partial_reasons.insert(PartialReason::AfterGap);
-        }
-    }
-
-    #[inline(always)]
-    pub fn may_hide_tries(&mut self, began_us: u64, window: Range<u64>) -> bool {
-        let since_us = self.silent_before_us(self.timeouts.tried_since_us(began_us));
-        self.outages.has_ended(since_us + 1, window) && self.timeouts.resumable_since_us(began_us) < began_us
-    }
-
-    /// Whether a connection is worth remembering. `record` is its own.
-    #[inline]
-    pub fn can_resume(&self, conn: &impl Tracked, record: &Record) -> bool {
-        let known_since_us = self.timeouts.forgotten_before_us(record.last_seen_us);
-        (!conn.is_half_open() || is_retry_due(record, known_since_us, &self.rules))
-            && conn.read(&self.rules, Connection::may_go_on)
     }
 
     /// Takes a connection that can resume, and whose `record` has just closed and is counted under `scope`.
     #[inline(never)]
-    pub fn fall_silent<const N: usize, S: Tracked>(
+    fn fall_silent<const N: usize, S: Tracked>(
         &mut self,
-        entry: &Entry<N, S>,
-        hash: u64,
-        cause: CloseCause,
-        record: &Record,
+        closed: &Closed<N, S>,
         scope: Option<PartialScope>,
+        time: &Timeline,
     ) {
+        let Closed { entry, hash, cause, record, .. } = *closed;
         match cause {
-            CloseCause::Idle => self.remember(entry, hash, record, scope),
+            CloseCause::Idle => self.remember(closed, scope, time),
             CloseCause::Evicted => {
-                if entry.conn.read(&self.rules, Connection::may_retry_handshake) {
+                if entry.conn.read(time.rules(), Connection::may_retry_handshake) {
                     self.note_evicted_attempt(hash, record.last_seen_us);
                 }
                 if !entry.conn.is_half_open() {
                     let is_rival = !entry.conn.is_stray()
-                        || self.dormant.tables().iter().any(|table| table.holds(&entry.key, hash));
-                    self.note_evicted(record.last_seen_us, is_rival);
+                        || self.tables().iter().any(|table| table.holds(&entry.key, hash));
+                    self.note_evicted(record.last_seen_us, is_rival, time);
                 }
             }
             CloseCause::EndOfFeed | CloseCause::Displaced(_) => {}
@@ -161,20 +150,20 @@ impl TrackerState {
 
     fn remember<const N: usize, S: Tracked>(
         &mut self,
-        entry: &Entry<N, S>,
-        hash: u64,
-        record: &Record,
+        closed: &Closed<N, S>,
         scope: Option<PartialScope>,
+        time: &Timeline,
     ) {
+        let Closed { entry, record, .. } = *closed;
         let kind = match &entry.conn {
             conn if conn.is_half_open() => ATTEMPTS,
             conn if conn.is_stray() => STRAYS,
             _ => ESTABLISHED,
         };
-        let rules = self.rules;
-        self.keep(entry, hash, record, kind, |out| {
+        let rules = time.rules();
+        self.keep(closed, kind, time, |out| {
             let key = flow_key(&entry.key);
-            entry.conn.read(&rules, |connection| connection.encode_dormant(&key, record, scope, &rules, out))
+            entry.conn.read(rules, |connection| connection.encode_dormant(&key, record, scope, rules, out))
         });
     }
 
@@ -182,35 +171,34 @@ impl TrackerState {
     /// changed which of the key's connections took the packets that ended it: any of them takes a reset. Then what
     /// follows might have been a later piece. That is partial anyway if the outage is near the last packet.
     #[inline]
-    pub fn leave_trace<const N: usize, S: Tracked>(
+    fn leave_trace<const N: usize, S: Tracked>(
         &mut self,
-        entry: &Entry<N, S>,
-        hash: u64,
-        own_ending: Ending,
-        record: &Record,
-        window: Range<u64>,
+        closed: &Closed<N, S>,
+        marks: &mut Marks,
+        time: &Timeline,
     ) {
+        let Closed { entry, hash, own_ending, record, ref window, .. } = *closed;
         let is_end_in_doubt =
             own_ending == Ending::Reset || record.partial_reasons.contains(PartialReason::Ambiguous);
         if own_ending == Ending::Reset
             && record.partial_reasons.contains(PartialReason::AfterEviction)
-            && self.dormant.evicted_seen_us.end > self.timeouts.forgotten_before_us(record.last_seen_us)
-            && entry.conn.read(&self.rules, Connection::may_retry_handshake)
+            && self.evicted_seen_us.end > time.forgotten_before_us(record.last_seen_us)
+            && entry.conn.read(time.rules(), Connection::may_retry_handshake)
         {
             // Its SYN-ACK may have been an evicted connection's, which would go on and take the next one.
             self.note_evicted_attempt(hash, record.last_seen_us);
         }
-        let near_end = self.silent_before_us(record.last_seen_us)..window.end;
+        let near_end = time.silent_before_us(record.last_seen_us)..window.end;
         if is_end_in_doubt
             && !entry.conn.is_half_open()
-            && self.outages.overlap(window)
-            && !self.outages.overlap(near_end)
+            && marks.has_outage(window.clone())
+            && !marks.has_outage(near_end)
         {
             let kind = if entry.conn.is_stray() { STRAYS } else { ESTABLISHED };
             match record.ending {
                 // There is no room for the trace either.
-                Ending::Evicted => self.note_evicted(record.last_seen_us, true),
-                _ => self.keep(entry, hash, record, kind, |_| {}),
+                Ending::Evicted => self.note_evicted(record.last_seen_us, true, time),
+                _ => self.keep(closed, kind, time, |_| {}),
             }
         }
     }
@@ -218,19 +206,19 @@ impl TrackerState {
     #[inline(never)]
     fn keep<const N: usize, S: Tracked>(
         &mut self,
-        entry: &Entry<N, S>,
-        hash: u64,
-        record: &Record,
+        closed: &Closed<N, S>,
         kind: usize,
+        time: &Timeline,
         put_state: impl FnOnce(&mut Vec<u8>),
     ) {
-        let (exposure_us, last_seen_us) = (self.exposure_us(&entry.conn, record), record.last_seen_us);
-        let is_wanted = self.timeouts.forgotten_before_us(self.deadline_us(last_seen_us)) <= last_seen_us;
-        if !is_wanted || last_seen_us < self.swept_before_us()[kind] {
+        let Closed { entry, hash, record, .. } = *closed;
+        let (exposure_us, last_seen_us) = (exposure_us(&entry.conn, record, time), record.last_seen_us);
+        let is_wanted = time.forgotten_before_us(time.deadline_us(last_seen_us)) <= last_seen_us;
+        if !is_wanted || last_seen_us < swept_before_us(time)[kind] {
             return;
         }
-        self.make_dormant_room();
-        let Dormant { established, attempts, strays, scratch, .. } = &mut self.dormant;
+        self.make_room(time);
+        let Dormant { established, attempts, strays, scratch, .. } = self;
         scratch.clear();
         DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, put_state);
         let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
@@ -241,9 +229,16 @@ impl TrackerState {
 
     /// Looks for the dormant connection that `segment` resumes. Of several, the one that was seen last gets it.
     #[inline]
-    pub fn resume(&mut self, key: &[u8], hash: u64, tap: TapId, segment: &Segment) -> Recall {
+    pub fn resume(
+        &mut self,
+        key: &[u8],
+        hash: u64,
+        tap: TapId,
+        segment: &Segment,
+        time: &Timeline,
+    ) -> Recall {
         if self.may_resume(hash, segment) {
-            self.resume_newest(key, hash, tap, segment)
+            self.resume_newest(key, hash, tap, segment, time)
         } else {
             Recall::default()
         }
@@ -251,8 +246,8 @@ impl TrackerState {
 
     /// Whether a dormant connection on `key` may have something to say of `segment`.
     #[inline]
-    pub fn is_dormant(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
-        let Dormant { established, attempts, strays, .. } = &self.dormant;
+    pub fn concerns(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
+        let Dormant { established, attempts, strays, .. } = self;
         self.may_resume(hash, segment)
             && (attempts.holds(key, hash)
                 || (!is_syn(segment) && (established.holds(key, hash) || strays.holds(key, hash))))
@@ -261,14 +256,21 @@ impl TrackerState {
     /// The same by the hash alone.
     #[inline]
     fn may_resume(&self, hash: u64, segment: &Segment) -> bool {
-        let Dormant { established, attempts, strays, .. } = &self.dormant;
+        let Dormant { established, attempts, strays, .. } = self;
         attempts.may_hold(hash) || (!is_syn(segment) && (established.may_hold(hash) || strays.may_hold(hash)))
     }
 
     #[inline(never)]
-    fn resume_newest(&mut self, key: &[u8], hash: u64, tap: TapId, segment: &Segment) -> Recall {
-        let forgotten_before_us = self.timeouts.forgotten_before_us(segment.time_us);
-        let tables = [&mut self.dormant.established, &mut self.dormant.attempts, &mut self.dormant.strays];
+    fn resume_newest(
+        &mut self,
+        key: &[u8],
+        hash: u64,
+        tap: TapId,
+        segment: &Segment,
+        time: &Timeline,
+    ) -> Recall {
+        let forgotten_before_us = time.forgotten_before_us(segment.time_us);
+        let tables = [&mut self.established, &mut self.attempts, &mut self.strays];
         let mut known = Vec::new();
         for (kind, table) in tables.iter().enumerate() {
             table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
@@ -286,7 +288,7 @@ impl TrackerState {
             if entry.is_trace() && !is_of_handshake(segment) {
                 exposed_since_us = exposed_since_us.into_iter().chain([entry.exposed_since_us()]).min();
             }
-            let Some(piece) = entry.connection().resume(tap, segment, &self.rules, &mut is_in_doubt) else {
+            let Some(piece) = entry.connection().resume(tap, segment, time.rules(), &mut is_in_doubt) else {
                 follows_marked |= entry.connection().reasons().contains(PartialReason::AfterEviction);
                 return None;
             };
@@ -294,48 +296,44 @@ impl TrackerState {
         });
         let resumed = found.map(|(piece, kind, slot)| {
             tables[kind].remove(hash, slot, &self.hasher);
-            self.outages.note_exposure(piece.exposed_since_us);
             Box::new(piece)
         });
         let has_evicted_rival = follows_marked && resumed.is_some();
         Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since_us }
     }
 
-    /// A later piece's counts also depend on the taps that saw only the pieces before it.
-    #[cold]
-    pub fn mark_earlier_taps(&mut self, conn: &impl Tracked, record: &mut Record, window: Range<u64>) {
-        let is_silent = |tap: &&TapId| !record.c2s.taps.contains(tap) && !record.s2c.taps.contains(tap);
-        let touches =
-            |piece: &Connection| self.outages.touch(piece.earlier_taps().iter().filter(is_silent), window);
-        if conn.read(&self.rules, touches) {
-            record.partial_reasons.insert(PartialReason::EarlierTapGap);
-        }
-    }
-
     #[inline]
-    pub fn sweep_dormant(&mut self) {
-        let [established_us, attempts_us, strays_us] = self.swept_before_us();
-        self.dormant.established.forget_before(established_us, &self.hasher);
-        self.dormant.attempts.forget_before(attempts_us, &self.hasher);
-        self.dormant.strays.forget_before(strays_us, &self.hasher);
-        self.dormant.evicted_attempts.forget(self.horizon_us);
-        if self.dormant.len() == 0 {
-            self.dormant.scratch = Vec::new();
+    pub fn sweep(&mut self, time: &Timeline) {
+        let [established_us, attempts_us, strays_us] = swept_before_us(time);
+        self.established.forget_before(established_us, &self.hasher);
+        self.attempts.forget_before(attempts_us, &self.hasher);
+        self.strays.forget_before(strays_us, &self.hasher);
+        self.evicted_attempts.forget(time.horizon_us());
+        if self.len() == 0 {
+            self.scratch = Vec::new();
         }
-    }
-
-    /// By table, nothing is held that was last seen before these times. They follow from
-    /// the horizon alone, so a restored tracker holds the same.
-    #[inline]
-    pub fn swept_before_us(&self) -> [u64; 3] {
-        let swept_us = self.horizon_us / SWEEP_US * SWEEP_US;
-        let forgotten_before_us = self.timeouts.forgotten_before_us(swept_us);
-        let attempts_us = forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US));
-        [forgotten_before_us, attempts_us, forgotten_before_us]
     }
 }
 
 #[inline]
 fn is_syn(segment: &Segment) -> bool {
     segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::ACK)
+}
+
+/// Whether a connection is worth remembering. `record` is its own.
+#[inline]
+fn can_resume(conn: &impl Tracked, record: &Record, time: &Timeline) -> bool {
+    let known_since_us = time.forgotten_before_us(record.last_seen_us);
+    (!conn.is_half_open() || is_retry_due(record, known_since_us, time.rules()))
+        && conn.read(time.rules(), Connection::may_go_on)
+}
+
+/// By table, nothing is held that was last seen before these times. They follow from
+/// the horizon alone, so a restored tracker holds the same.
+#[inline]
+fn swept_before_us(time: &Timeline) -> [u64; 3] {
+    let swept_us = time.horizon_us() / SWEEP_US * SWEEP_US;
+    let forgotten_before_us = time.forgotten_before_us(swept_us);
+    let attempts_us = forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US));
+    [forgotten_before_us, attempts_us, forgotten_before_us]
 }

@@ -1,0 +1,54 @@
+//! What tracking tells the other mechanisms of a connection that leaves the tables.
+
+use std::ops::Range;
+
+use crosstap_record::{Ending, Record};
+
+use crate::schedule::timeline::Timeline;
+use crate::table::entry::Entry;
+
+/// A connection has closed, or has been evicted.
+pub(crate) struct Closed<'a, const N: usize, S> {
+    pub entry: &'a Entry<N, S>,
+    /// Of its key.
+    pub hash: u64,
+    pub cause: CloseCause,
+    /// With its final ending, but without the marks of outages.
+    pub record: &'a Record,
+    /// The ending that its packets show.
+    pub own_ending: Ending,
+    /// An outage in this time may have hidden one of its packets. It ends as the record closes.
+    pub window: Range<u64>,
+}
+
+/// Why a record closes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CloseCause {
+    Idle,
+    EndOfFeed,
+    Evicted,
+    /// Closed early, to make room on its key for a connection that began at this time.
+    Displaced(u64),
+}
+
+impl CloseCause {
+    /// The ending of a record whose packets show `own`.
+    #[inline]
+    pub fn ending(self, own: Ending) -> Ending {
+        match self {
+            CloseCause::Evicted => Ending::Evicted,
+            CloseCause::EndOfFeed if own == Ending::Idle => Ending::EndOfFeed,
+            _ => own,
+        }
+    }
+
+    #[inline]
+    pub fn closed_us(self, last_seen_us: u64, time: &Timeline) -> u64 {
+        match self {
+            CloseCause::Idle => time.deadline_us(last_seen_us),
+            CloseCause::Displaced(now_us) => now_us + 1,
+            CloseCause::EndOfFeed => time.horizon_us(),
+            CloseCause::Evicted => time.clock_us(),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! An eviction filter's changed generations as bytes.
+
+use std::ops::Range;
+
+use super::{Block, EvictionFilter, Generation};
+use crate::bytes::{put, take};
+
+impl EvictionFilter {
+    /// Makes the next delta hold all of it.
+    pub fn forget_stored(&mut self) {
+        self.generations.iter_mut().for_each(|generation| generation.changed = true);
+    }
+
+    pub fn changed_bytes(&self) -> usize {
+        let changed = self.generations.iter().filter(|generation| generation.changed);
+        changed.map(|generation| size_of_val(&*generation.blocks)).sum()
+    }
+
+    /// The delta will be deleted at `deleted_us`, so the next one repeats the generations that last longer.
+    pub fn put(&mut self, deleted_us: u64, out: &mut Vec<u8>) {
+        let changed = self.generations.iter().filter(|generation| generation.changed).count();
+        put(out, [self.next_id, changed as u64]);
+        for generation in &mut self.generations {
+            if generation.changed {
+                generation.changed = generation.outlives(deleted_us);
+                let Generation { id, begun_us, until_us, keys, ref blocks, .. } = *generation;
+                put(out, [id, begun_us, until_us, keys, blocks.len() as u64]);
+                blocks.iter().for_each(|&block| put(out, block));
+            }
+        }
+    }
+
+    /// `lifetime_us` is that of the newest delta. `moved` gives a generation's end under today's timeouts.
+    pub fn load(
+        &mut self,
+        input: &mut &[u8],
+        lifetime_us: Range<u64>,
+        moved: impl Fn(u64) -> u64,
+    ) -> Option<()> {
+        let [next_id, generations] = take(input)?;
+        self.next_id = self.next_id.max(next_id);
+        for _ in 0..generations {
+            let [id, begun_us, until_us, keys, blocks] = take(input)?;
+            let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
+            if blocks.is_empty() {
+                return None;
+            }
+            let mut generation =
+                Generation { id, begun_us, until_us: moved(until_us), keys, blocks, changed: false };
+            generation.changed = generation.outlives(lifetime_us.end);
+            if generation.outlives(lifetime_us.start) {
+                self.add(generation);
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,252 @@
+//! Takes closed connections out of the tables.
+//!
+//! Most are bare, and go straight into a narrow row. That short cut is only for those of which
+//! [`TrackerState::close`] would do nothing but export the record, and book all of it or none.
+
+use crosstap_record::PartialReason;
+use crosstap_tcp::{HalfOpen, may_retry_late};
+
+use super::outlet::Emit;
+use super::state::TrackerState;
+use crate::booking::lines::MINUTE_US;
+use crate::cpu::prefetch;
+use crate::event::CloseCause;
+use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, flow_key, only_reason};
+use crate::table::paged::Due;
+use crate::table::{Moved, Store, Tables, in_table, is_compact};
+
+impl<const N: usize> Store<N> {
+    /// Exports a connection's record and forgets it.
+    #[inline]
+    pub fn close(&mut self, slot: u32, cause: CloseCause, state: &mut TrackerState, out: Emit) -> Moved {
+        let key = *self.tables.key(slot);
+        let hash = state.hasher.hash(&key);
+        in_table!(&self.tables, slot, |table| state.close(table.get(slot), hash, cause, out));
+        let moved = self.remove(hash, slot, &state.hasher);
+        if cause == CloseCause::Evicted {
+            // Its later packets may join any other connection on its key.
+            let mut siblings = Vec::new();
+            self.find(&key, hash, |sibling| siblings.push(sibling));
+            if !siblings.is_empty() {
+                // Then no record begins with them, and nothing would show that it was to be remembered.
+                state.dormant.note_evicted_attempt(hash, state.time.clock_us());
+            }
+            siblings
+                .into_iter()
+                .for_each(|sibling| self.mark(sibling, only_reason(PartialReason::AfterEviction)));
+        }
+        moved
+    }
+
+    /// Forgets a connection whose packets another one's record will hold.
+    pub fn discard(&mut self, hash: u64, slot: u32, state: &mut TrackerState) -> Moved {
+        in_table!(&self.tables, slot, |table| state.removals.note(table.get(slot)));
+        self.remove(hash, slot, &state.hasher)
+    }
+
+    /// Closes the connections in `due`, which is sorted by descending slot, so that no removal moves
+    /// one that is still to come.
+    pub fn close_all(&mut self, due: &[Due], cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        const LOOK_AHEAD: usize = 8;
+        for (at, &Due { slot, .. }) in due.iter().enumerate() {
+            if let Some(ahead) = due.get(at + LOOK_AHEAD) {
+                self.prefetch_index(state.hasher.hash(self.tables.key(ahead.slot)));
+            }
+            // The entries at the table's end are about to move into the holes.
+            in_table!(&self.tables, slot, |table| if table.len() > 2 * LOOK_AHEAD {
+                prefetch(table.get(table.next_slot() - 2 * LOOK_AHEAD as u32));
+                self.prefetch_index(state.hasher.hash(&table.get(table.next_slot() - LOOK_AHEAD as u32).key));
+            });
+            if is_compact(slot) && state.close_if_plain(self.tables.compact.get(slot), cause, out) {
+                self.remove(state.hasher.hash(self.tables.key(slot)), slot, &state.hasher);
+            } else {
+                self.close(slot, cause, state, out);
+            }
+        }
+    }
+
+    /// Closes every connection. That needs no work on the index.
+    pub fn close_rest(&mut self, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        self.close_brief(u64::MAX, cause, state, out);
+        let Tables { compact, full } = std::mem::take(self).tables;
+        compact.drain(|entry| {
+            if !state.close_if_plain(entry, cause, out) {
+                state.close(entry, state.hasher.hash(&entry.key), cause, out);
+            }
+        });
+        full.drain(|entry| state.close(entry, state.hasher.hash(&entry.key), cause, out));
+    }
+
+    /// Closes those last seen before `cutoff_us`. A restore must know by that time alone that they are gone.
+    #[inline]
+    pub fn close_brief(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+        if self.brief.earliest_us() < cutoff_us {
+            self.brief.drain(
+                cutoff_us,
+                HalfOpen::last_seen_us,
+                #[inline(always)]
+                |key, half_open| {
+                    if !state.export_if_plain(key, half_open, EarlyReasons::default(), cause, out) {
+                        state.close(&Entry::of_brief(key, half_open), state.hasher.hash(key), cause, out);
+                    }
+                },
+            );
+            self.brief.shrink(&state.hasher);
+        }
+    }
+}
+
+impl TrackerState {
+    /// False if the short cut is not for this entry, which then has yet to be closed.
+    #[inline(always)]
+    fn close_if_plain<const N: usize>(
+        &mut self,
+        entry: &Entry<N, Compact>,
+        cause: CloseCause,
+        out: Emit,
+    ) -> bool {
+        let is_plain = self.export_if_plain(&entry.key, entry.conn.0, entry.reasons, cause, out);
+        if is_plain {
+            self.note_removal(entry);
+        }
+        is_plain
+    }
+
+    /// The same for an entry's parts. It notes no removal.
+    #[inline(always)]
+    fn export_if_plain<const N: usize>(
+        &mut self,
+        key: &[u8; N],
+        half_open: HalfOpen,
+        reasons: EarlyReasons,
+        cause: CloseCause,
+        out: Emit,
+    ) -> bool {
+        let TrackerState { time, marks, early, .. } = self;
+        let (first_us, last_us) = (half_open.first_seen_us(), half_open.last_seen_us());
+        let window = time.silent_before_us(first_us)..cause.closed_us(last_us, time);
+        let is_booked = reasons.counted() == Counted::AsAttempt(None);
+        let path = || half_open.bare(&flow_key(key), time.rules()).shape.path;
+        let is_plain = matches!(cause, CloseCause::Idle | CloseCause::EndOfFeed)
+            && reasons.get().is_empty()
+            && (is_booked || reasons.counted() == Counted::No && first_us / MINUTE_US == last_us / MINUTE_US)
+            && !may_retry_late(last_us - first_us, time.rules())
+            && early.is_clear_of(last_us)
+            && marks.is_clear(&window, (first_us, last_us), path);
+        if is_plain {
+            let is_after_gap = marks.may_hide_tries(first_us, window, time);
+            let mut bare = half_open.bare(&flow_key(key), time.rules());
+            let shape = &mut bare.shape;
+            (shape.ending, shape.is_after_gap, shape.is_booked) =
+                (cause.ending(shape.ending), is_after_gap, is_booked);
+            out.push_narrow(bare);
+        }
+        is_plain
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_packet::{Flags, Segment, Side};
+    use crosstap_record::{Booking, Output, Record, RecordBatch};
+    use crosstap_tcp::Rules;
+    use crosstap_timing::{MILLISECOND, SECOND};
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::schedule::timeline::Timeline;
+    use crate::table::hash::KeyHasher;
+    use crate::track::outlet::Outlet;
+
+    const START_US: u64 = 6_000 * SECOND;
+
+    #[derive(Debug, Default, PartialEq)]
+    struct Seen {
+        records: Vec<Record>,
+        bookings: Vec<String>,
+    }
+
+    impl Output for Seen {
+        fn write(&mut self, batch: &RecordBatch) {
+            self.records.extend(batch.records());
+            batch.book_narrow(|booking| self.book(booking));
+        }
+
+        fn book(&mut self, booking: &Booking) {
+            self.bookings.push(format!("{booking:?}"));
+        }
+    }
+
+    /// A SYN, often at the end of a minute, with late copies, retries and answers at up to four taps.
+    fn handshake(rng: &mut StdRng, rules: &Rules) -> HalfOpen {
+        let time_us =
+            START_US + MILLISECOND * if rng.random() { rng.random_range(0..70_000) } else { 59_990 };
+        let mut syn = Segment {
+            time_us,
+            flags: Flags::SYN,
+            sender: Side::Low,
+            seq: 7,
+            ttl: 60,
+            window: 1,
+            ..Segment::default()
+        };
+        let mut half_open = HalfOpen::open(0, &syn, rules).unwrap();
+        let flags = Flags::ACK | *[Flags::SYN, Flags::RST].choose(rng).unwrap();
+        for _ in 0..rng.random_range(0..5) {
+            syn.time_us += [0, 20, 40 * MILLISECOND, 600 * MILLISECOND, 3 * SECOND].choose(rng).unwrap();
+            let answer = Segment { flags, sender: Side::High, seq: 0, ack: 8, ..syn };
+            half_open.try_observe(rng.random_range(0..4), [syn, answer].choose(rng).unwrap(), rules);
+        }
+        half_open
+    }
+
+    /// `None` if the short cut is wanted, and does not apply.
+    fn close_one(seed: u64, is_short_cut: bool) -> Option<(Seen, usize)> {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let rules = Rules {
+            idle_timeout_us: [4, 18].choose(rng).unwrap() * SECOND,
+            resume_window_us: 600 * SECOND,
+            max_skew_us: [10, 700].choose(rng).unwrap() * MILLISECOND,
+        };
+        let half_open = handshake(rng, &rules);
+        let (mut entry, now_us) = (
+            Entry::of_brief(&[10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1], half_open),
+            half_open.last_seen_us() + 1,
+        );
+        let mut state =
+            TrackerState::new(Timeline::at(rules.into(), now_us, now_us), KeyHasher::new([0; 16]));
+        let gap_us = now_us + 30 * SECOND - MILLISECOND * rng.random_range(0..200_000);
+        match rng.random_range(0..3) {
+            0 => {
+                state.marks.declare_outage(Some(rng.random_range(0..5)), gap_us..gap_us + SECOND, &state.time)
+            }
+            1 => state.marks.declare_skipped_tunnels(gap_us..gap_us + SECOND, &state.time),
+            _ => {}
+        }
+        let (cause, mut seen) =
+            (*[CloseCause::Idle, CloseCause::EndOfFeed].choose(rng).unwrap(), Seen::default());
+        let is_closed = Outlet::with(&mut seen, |out| {
+            if rng.random_ratio(1, 3) {
+                state.bookkeeper(out).book_all(&mut entry, now_us);
+            }
+            if is_short_cut {
+                return state.close_if_plain(&entry, cause, out);
+            }
+            state.close(&entry, state.hasher.hash(&entry.key), cause, out);
+            true
+        });
+        is_closed.then(|| (seen, state.dormant.len()))
+    }
+
+    #[test]
+    fn the_short_cut_exports_books_and_remembers_what_the_general_way_does() {
+        let mut taken = 0;
+        for seed in 0..10_000 {
+            if let Some(by_short_cut) = close_one(seed, true) {
+                assert_eq!(Some(by_short_cut), close_one(seed, false), "{seed}");
+                taken += 1;
+            }
+        }
+        assert!((3_000..9_000).contains(&taken), "{taken}");
+    }
+}

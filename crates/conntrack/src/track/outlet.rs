@@ -1,0 +1,51 @@
+//! Gathers the records that close during one call into batches.
+
+use crosstap_record::{Bare, Output, Record, RecordBatch};
+
+pub(crate) type Emit<'a, 'b> = &'a mut Outlet<'b>;
+
+pub(crate) struct Outlet<'a> {
+    batch: RecordBatch,
+    output: &'a mut dyn Output,
+}
+
+impl Outlet<'_> {
+    /// Runs `work`, and returns once `output` has all its records.
+    #[inline]
+    pub fn with<T>(output: &mut dyn Output, work: impl FnOnce(Emit) -> T) -> T {
+        let mut outlet = Outlet { batch: RecordBatch::default(), output };
+        let result = work(&mut outlet);
+        if !outlet.batch.is_empty() {
+            outlet.flush();
+        }
+        result
+    }
+
+    #[inline]
+    pub fn push(&mut self, record: Record) {
+        self.batch.push(record);
+        if self.batch.is_full() {
+            self.flush();
+        }
+    }
+
+    #[inline(always)]
+    pub fn push_narrow(&mut self, row: Bare) {
+        self.batch.push_narrow(row);
+        if self.batch.is_full() {
+            self.flush();
+        }
+    }
+
+    /// For bookings, which need not wait.
+    #[inline]
+    pub fn output(&mut self) -> &mut dyn Output {
+        self.output
+    }
+
+    #[inline(never)]
+    fn flush(&mut self) {
+        self.output.write(&self.batch);
+        self.batch.clear();
+    }
+}

@@ -1,0 +1,54 @@
+//! Takes a step's packets.
+
+use std::ops::Range;
+
+use crosstap_packet::TapId;
+use crosstap_record::Output;
+use crosstap_slice::{Keys, PlainRun};
+
+use super::batch::{RunScratch, Scratch};
+use super::outlet::{Emit, Outlet};
+use super::tracker::Tracker;
+
+impl Tracker {
+    /// Takes all taps' slices of one step, in the order of the taps' names, which breaks ties in time. Steps ascend,
+    /// and each slice has passed [`crosstap_slice::check`]. It advances to the step's start first.
+    pub fn analyse(
+        &mut self,
+        scratch: &mut Scratch,
+        step: Range<u64>,
+        slices: &[(TapId, &[u8])],
+        out: &mut impl Output,
+    ) {
+        Outlet::with(out, |out| {
+            self.begin_step(&step, out);
+            let Scratch { reader, batch, queue } = scratch;
+            reader.read(step, slices, batch, |batch| self.absorb_batch(batch, queue, out));
+        });
+    }
+
+    /// As [`analyse`](Self::analyse), for a step's `runs` in (tap, position) order.
+    pub fn analyse_runs(
+        &mut self,
+        RunScratch { reader, batch, queue }: &mut RunScratch,
+        step: Range<u64>,
+        runs: &[PlainRun],
+        keys: Keys,
+        out: &mut impl Output,
+    ) {
+        Outlet::with(out, |out| {
+            self.begin_step(&step, out);
+            self.expect_single_syns(runs);
+            reader.read(step.start, runs, keys, batch, |batch| self.absorb_batch(batch, queue, out));
+            self.v4.brief.shrink(&self.state.hasher);
+            self.v6.brief.shrink(&self.state.hasher);
+        });
+    }
+
+    pub(super) fn begin_step(&mut self, step: &Range<u64>, out: Emit) {
+        self.advance_to(step.start, out);
+        self.follow_schedule(step.end, out);
+        self.state.time.advance_clock(step.end);
+        self.state.patches.begin_step();
+    }
+}

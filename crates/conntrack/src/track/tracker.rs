@@ -1,0 +1,135 @@
+//! A tracker's parts, its settings and its figures. The files beside this one give it its work.
+
+use std::ops::Range;
+
+use crosstap_packet::{FlowKey, TapId};
+use crosstap_tcp::Rules;
+
+use super::state::TrackerState;
+use crate::marks::unwatched::CaptureSpans;
+use crate::schedule::Schedule;
+use crate::schedule::timeline::Timeline;
+use crate::table::Store;
+use crate::table::entry::{Compact, Full, Tracked, flow_key};
+use crate::table::hash::KeyHasher;
+use crate::table::paged::Table;
+
+/// Turns one shard's slices into one record per connection.
+///
+/// For each step in turn: declare its outages, [`analyse`](Self::analyse) its slices, then
+/// [`advance`](Self::advance) to its end. Quiet steps need no calls, and `advance` may be left out until
+/// records or a delta are wanted.
+pub struct Tracker {
+    pub(crate) v4: Store<12>,
+    pub(crate) v6: Store<36>,
+    pub(crate) state: TrackerState,
+    pub(crate) budget_bytes: usize,
+    pub(crate) keeps_deltas: bool,
+}
+
+/// A larger tracker would run out of the 32 bits that its slots and the places of its baselines have.
+pub(super) const MAX_BUDGET_BYTES: usize = 48 << 30;
+
+const _: () = assert!(MAX_BUDGET_BYTES / Table::<12, Compact>::ENTRY_BYTES < Full::FIRST_SLOT as usize);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Stats {
+    /// Open connections without full state.
+    pub half_open: u64,
+    /// Open connections with full state.
+    pub established: u64,
+    /// Connections evicted over the shard's whole life. It survives a restore.
+    pub evicted: u64,
+    /// Silent connections that are remembered.
+    pub dormant: u64,
+    /// Those of them that were evicted over the shard's whole life, and others that had no record left to export.
+    pub evicted_dormant: u64,
+}
+
+impl Tracker {
+    /// An empty tracker with the largest budget. `hash_key` is a secret, and must be the same for a restore.
+    pub fn new(rules: impl Into<Schedule>, hash_key: [u8; 16]) -> Tracker {
+        let state = TrackerState::new(Timeline::at(rules.into(), 0, 0), KeyHasher::new(hash_key));
+        Tracker {
+            v4: Store::default(),
+            v6: Store::default(),
+            state,
+            budget_bytes: MAX_BUDGET_BYTES,
+            keeps_deltas: false,
+        }
+    }
+
+    /// Everything allocated, whether in use or not, but for what has been written of the next delta.
+    #[inline]
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Tracker>()
+            + self.v4.memory_bytes()
+            + self.v6.memory_bytes()
+            + self.state.marks.memory_bytes()
+            + self.state.dormant.memory_bytes()
+            + self.state.early.memory_bytes()
+            + self.state.filter.memory_bytes()
+            + self.state.removals.memory_bytes()
+            + self.state.baselines.memory_bytes()
+    }
+
+    /// Takes a schedule that differs from its own only from the horizon on.
+    pub fn set_schedule(&mut self, schedule: Schedule) {
+        let time = &mut self.state.time;
+        *time = Timeline::at(schedule, time.horizon_us(), time.clock_us());
+    }
+
+    /// Ends the round of patches: the next delta stores every patched connection whole.
+    pub(crate) fn end_patches(&mut self) {
+        self.state.patches.end_round();
+        self.v4.tables.full.end_patches();
+        self.v6.tables.full.end_patches();
+    }
+
+    /// Those that are in force.
+    pub fn rules(&self) -> Rules {
+        *self.state.time.rules()
+    }
+
+    pub fn stats(&self) -> Stats {
+        Stats {
+            half_open: (self.v4.half_open() + self.v6.half_open()) as u64,
+            established: (self.v4.tables.full.len() + self.v6.tables.full.len()) as u64,
+            evicted: self.state.evicted,
+            dormant: self.state.dormant.len() as u64,
+            evicted_dormant: self.state.dormant.evicted(),
+        }
+    }
+
+    /// The keys of its open and dormant connections, except those in `brief`.
+    pub fn some_keys(&self) -> impl Iterator<Item = FlowKey> {
+        fn of<const N: usize, S: Tracked>(table: &Table<N, S>) -> impl Iterator<Item = &[u8]> {
+            (S::FIRST_SLOT..table.next_slot()).map(|slot| &table.get(slot).key[..])
+        }
+        let (v4, v6) = (&self.v4.tables, &self.v6.tables);
+        let open = of(&v4.full).chain(of(&v4.compact)).chain(of(&v6.full)).chain(of(&v6.compact));
+        open.chain(self.state.dormant.keys()).map(flow_key)
+    }
+
+    /// Says that `tap` may have missed packets during `interval`. Call it before analysing or advancing
+    /// past the interval's start.
+    pub fn declare_gap(&mut self, tap: TapId, interval: Range<u64>) {
+        self.state.marks.declare_outage(Some(tap), interval, &self.state.time);
+    }
+
+    /// Says what time each tap's capture covers. A capture's start must be given before any packet is analysed, and its
+    /// end before the tracker advances past it. They are no part of the deltas.
+    pub fn set_spans(&mut self, spans: &CaptureSpans) {
+        self.state.marks.set_spans(spans, &self.state.time);
+    }
+
+    /// Says that some tap skipped TCP in tunnels that may be real, throughout `interval`.
+    pub fn declare_skipped_tunnels(&mut self, interval: Range<u64>) {
+        self.state.marks.declare_skipped_tunnels(interval, &self.state.time);
+    }
+
+    /// Says that what the shard knew of `interval` is lost.
+    pub fn declare_state_lost(&mut self, interval: Range<u64>) {
+        self.state.marks.declare_outage(None, interval, &self.state.time);
+    }
+}

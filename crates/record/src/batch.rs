@@ -1,0 +1,145 @@
+//! How records and bookings leave a tracker.
+
+use crate::{Bare, Booking, Ending, LinkBooking, PartialReasons, Record};
+
+/// A full batch has so many rows of one form. They are still in the cache when they are written.
+const WIDE_ROWS: usize = 16;
+const NARROW_ROWS: usize = 128;
+
+/// Some closed connections, in no particular order. Bare ones are *narrow* rows, which can be written column by column.
+#[derive(Default)]
+pub struct RecordBatch {
+    wide: Vec<Record>,
+    narrow: Vec<Bare>,
+}
+
+/// When and how a record closed. That is all that counters need.
+#[derive(Clone, Copy)]
+pub struct Closing {
+    pub last_seen_us: u64,
+    pub ending: Ending,
+    pub partial_reasons: PartialReasons,
+}
+
+impl RecordBatch {
+    /// Adds a record whose counts come as bookings.
+    #[inline(always)]
+    pub fn push(&mut self, record: Record) {
+        if self.wide.len() == self.wide.capacity() {
+            self.wide.reserve(WIDE_ROWS);
+        }
+        self.wide.push(record);
+    }
+
+    /// Adds a row, which stands for its booking too unless its shape [says otherwise](crate::BareShape::is_booked).
+    #[inline(always)]
+    pub fn push_narrow(&mut self, row: Bare) {
+        if self.narrow.len() == self.narrow.capacity() {
+            self.narrow.reserve(NARROW_ROWS);
+        }
+        self.narrow.push(row);
+    }
+
+    pub fn append(&mut self, other: &RecordBatch) {
+        self.wide.extend_from_slice(&other.wide);
+        self.narrow.extend_from_slice(&other.narrow);
+    }
+
+    pub fn clear(&mut self) {
+        self.wide.clear();
+        self.narrow.clear();
+    }
+
+    pub fn len(&self) -> usize {
+        self.wide.len() + self.narrow.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// Whether it is time to write it. It can take more all the same.
+    #[inline(always)]
+    pub fn is_full(&self) -> bool {
+        self.narrow.len() >= NARROW_ROWS || self.wide.len() >= WIDE_ROWS
+    }
+
+    pub fn wide(&self) -> &[Record] {
+        &self.wide
+    }
+
+    pub fn narrow(&self) -> &[Bare] {
+        &self.narrow
+    }
+
+    /// The records of all rows.
+    pub fn records(&self) -> impl Iterator<Item = Record> {
+        self.narrow.iter().map(Bare::record).chain(self.wide.iter().cloned())
+    }
+
+    /// Those of all rows, without building their records.
+    #[inline]
+    pub fn closings(&self) -> impl Iterator<Item = Closing> {
+        let narrow = self.narrow.iter().map(|row| Closing {
+            last_seen_us: row.last_seen_us(),
+            ending: row.shape.ending,
+            partial_reasons: row.shape.partial_reasons(),
+        });
+        narrow.chain(self.wide.iter().map(|&Record { last_seen_us, ending, partial_reasons, .. }| Closing {
+            last_seen_us,
+            ending,
+            partial_reasons,
+        }))
+    }
+
+    /// Gives `book` the bookings that the narrow rows stand for, one by one.
+    pub fn book_narrow(&self, mut book: impl FnMut(&Booking)) {
+        for row in &self.narrow {
+            row.booking(&row.record()).inspect(&mut book);
+        }
+    }
+}
+
+impl FromIterator<Record> for RecordBatch {
+    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> RecordBatch {
+        RecordBatch { wide: Vec::from_iter(records), narrow: Vec::new() }
+    }
+}
+
+/// Takes what a tracker produces. A closure takes the records alone, and a pair gives everything to both.
+///
+/// Over a finished run, the bookings add up to the records, if those of the batches' narrow rows are included.
+pub trait Output {
+    fn write(&mut self, batch: &RecordBatch);
+    fn book(&mut self, _: &Booking) {}
+    fn book_links(&mut self, _: &LinkBooking) {}
+}
+
+impl<F: FnMut(&Record)> Output for F {
+    fn write(&mut self, batch: &RecordBatch) {
+        batch.records().for_each(|record| self(&record));
+    }
+}
+
+impl Output for Vec<Record> {
+    fn write(&mut self, batch: &RecordBatch) {
+        self.extend(batch.records());
+    }
+}
+
+impl<A: Output, B: Output> Output for (&mut A, &mut B) {
+    fn write(&mut self, batch: &RecordBatch) {
+        self.0.write(batch);
+        self.1.write(batch);
+    }
+
+    fn book(&mut self, booking: &Booking) {
+        self.0.book(booking);
+        self.1.book(booking);
+    }
+
+    fn book_links(&mut self, booking: &LinkBooking) {
+        self.0.book_links(booking);
+        self.1.book_links(booking);
+    }
+}
