@@ -7,6 +7,10 @@ use std::time::Instant;
 
 use crosstap_traffic::{Block, Profile, Traffic};
 
+/// As in the product, which gets huge pages from it.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
     let profile: Profile = arguments.next().as_deref().unwrap_or("full,duration=10s").parse()?;

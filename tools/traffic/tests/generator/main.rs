@@ -1,6 +1,7 @@
 //! The generator's frames, read back by the real parser, against its truth and its promises.
 
 mod agreement;
+mod digests;
 mod profiles;
 mod realism;
 
