@@ -110,11 +110,6 @@ impl Ends {
         Ends::v6(client, 0x8000_0000 << 64 | 1, [40_000, 443])
     }
 
-    pub fn reversed(self) -> Ends {
-        let Ends { addresses: [client, server], ports: [client_port, server_port], ipv6 } = self;
-        Ends { addresses: [server, client], ports: [server_port, client_port], ipv6 }
-    }
-
     /// 0 is the client, 1 the server.
     pub fn endpoint(&self, who: usize) -> SocketAddr {
         let (bytes, mut whole) = (self.addresses[who], [0; 16]);

@@ -1,7 +1,5 @@
 //! A queue of things due in the future, in slots of equal length.
 
-use std::collections::VecDeque;
-
 use crosstap_packet::{CACHE_LINE_BYTES, prefetch_far};
 
 /// A busier tap has longer chunks, and needs more of them in reserve. To keep all would hold on to the memory of the
@@ -11,21 +9,25 @@ const SPARE_PER_CHUNK_ITEM: usize = 64;
 /// Slots are made of equal chunks. None is ever copied to grow, and the next to be filled is
 /// the last that was emptied, which is still in the processor's cache.
 pub struct Calendar<T> {
-    slots: VecDeque<Slot<T>>,
+    /// Each slot's last chunk, at the slot's number modulo the length, which is a power of two.
+    filling: Vec<Vec<T>>,
+    /// Its other chunks, likewise.
+    full: Vec<Vec<Vec<T>>>,
     /// The number of the slot at the front.
     next: i64,
     chunk_len: usize,
     spare: Vec<Vec<T>>,
 }
 
-struct Slot<T> {
-    filling: Vec<T>,
-    full: Vec<Vec<T>>,
-}
-
 impl<T> Calendar<T> {
     pub fn new(first_slot: i64, chunk_len: usize) -> Calendar<T> {
-        Calendar { slots: VecDeque::new(), next: first_slot, chunk_len, spare: Vec::new() }
+        Calendar {
+            filling: vec![Vec::new()],
+            full: vec![Vec::new()],
+            next: first_slot,
+            chunk_len,
+            spare: Vec::new(),
+        }
     }
 
     /// The slot that `pop` empties next.
@@ -35,40 +37,59 @@ impl<T> Calendar<T> {
 
     /// The item is made once there is room, so that it is written straight to its place.
     #[inline(always)]
-    pub fn push(&mut self, slot: i64, item: impl FnOnce() -> T) {
-        let ahead = usize::try_from(slot - self.next).expect("nothing is scheduled in the past");
-        loop {
-            match self.slots.get_mut(ahead) {
-                Some(Slot { filling, .. }) if filling.len() < filling.capacity() => {
-                    filling.push(item());
-                    return prefetch(filling.as_ptr_range().end, 1);
-                }
-                _ => self.make_room(ahead),
-            }
+    pub fn push(&mut self, slot: i64, item: impl FnOnce() -> T) -> &mut T {
+        let has_room = |chunk: &Vec<T>| chunk.len() != chunk.capacity();
+        while (slot - self.next) as usize >= self.filling.len() || !has_room(&self.filling[self.place(slot)])
+        {
+            self.make_room(slot);
         }
+        let place = self.place(slot);
+        let chunk = &mut self.filling[place];
+        let len = chunk.len();
+        prefetch(chunk.as_ptr().wrapping_add(len + 1), 1);
+        chunk.push(item());
+        &mut chunk[len]
+    }
+
+    #[inline(always)]
+    fn place(&self, slot: i64) -> usize {
+        slot as usize & (self.filling.len() - 1)
     }
 
     #[cold]
-    fn make_room(&mut self, ahead: usize) {
-        if ahead >= self.slots.len() {
-            self.slots.resize_with(ahead + 1, || Slot { filling: Vec::new(), full: Vec::new() });
+    #[inline(never)]
+    fn make_room(&mut self, slot: i64) {
+        let ahead = usize::try_from(slot - self.next).expect("nothing is scheduled in the past");
+        if ahead >= self.filling.len() {
+            return self.double();
         }
         let fresh = self.spare.pop().unwrap_or_else(|| Vec::with_capacity(self.chunk_len));
-        let slot = &mut self.slots[ahead];
-        let full = std::mem::replace(&mut slot.filling, fresh);
+        let place = self.place(slot);
+        let full = std::mem::replace(&mut self.filling[place], fresh);
         if !full.is_empty() {
-            slot.full.push(full);
+            self.full[place].push(full);
+        }
+    }
+
+    /// Reaches twice as far into the future.
+    fn double(&mut self) {
+        let len = self.filling.len();
+        self.filling.resize_with(2 * len, Vec::new);
+        self.full.resize_with(2 * len, Vec::new);
+        for slot in self.next..self.next + len as i64 {
+            let place = self.place(slot);
+            self.filling.swap(place % len, place);
+            self.full.swap(place % len, place);
         }
     }
 
     /// The next slot's items in the order of their pushing, in chunks to be given back to `recycle`.
     pub fn pop(&mut self) -> Vec<Vec<T>> {
+        let place = self.place(self.next);
         self.next += 1;
-        let Some(Slot { filling, mut full }) = self.slots.pop_front() else { return Vec::new() };
-        if !filling.is_empty() {
-            full.push(filling);
-        }
-        full
+        let mut chunks = std::mem::take(&mut self.full[place]);
+        chunks.extend(Some(std::mem::take(&mut self.filling[place])).filter(|last| !last.is_empty()));
+        chunks
     }
 
     pub fn recycle(&mut self, mut chunk: Vec<T>) {

@@ -71,9 +71,32 @@ impl Leg {
         seen.then(|| at_ns + self.stamp_ns[place])
     }
 
-    /// The routers between the first tap and the one at `place`.
-    pub fn routers_before(&self, place: usize) -> u8 {
-        if self.sprayed { 0 } else { 2 * place as u8 }
+    pub fn view_from(&self, tap: TapId) -> View {
+        let Some(place) = self.taps().iter().position(|&other| other == tap) else { return View::default() };
+        let seen = (0..8).filter(|fate| self.stamp_ns(place, 0, fate / 2, fate % 2).is_some());
+        View {
+            stamp_ns: self.stamp_ns[place],
+            fates: seen.map(|fate| 1 << fate).sum(),
+            routers_before: if self.sprayed { 0 } else { 2 * place as u8 },
+        }
+    }
+}
+
+/// What one tap sees of a leg.
+#[derive(Clone, Copy, Default)]
+pub struct View {
+    stamp_ns: i64,
+    /// Bit `2 * passed + link` is set if it sees such a packet.
+    fates: u32,
+    /// The routers between the first tap and this one.
+    pub routers_before: u8,
+}
+
+impl View {
+    /// As [`Leg::stamp_ns`].
+    #[inline(always)]
+    pub fn stamp_ns(&self, at_ns: i64, passed: u8, link: u8) -> Option<i64> {
+        (self.fates >> (2 * passed + link) & 1 != 0).then(|| at_ns + self.stamp_ns)
     }
 }
 

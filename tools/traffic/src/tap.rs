@@ -9,11 +9,11 @@ use crate::US;
 use crate::address::Ends;
 use crate::calendar::{Calendar, prefetch_next};
 use crate::connection::Connection;
-use crate::frame::{Block, Sighting};
+use crate::frame::{Block, Direction, Sighting};
 use crate::mix::Mix;
-use crate::routes::Route;
+use crate::routes::View;
 use crate::transfer::Scratch;
-use crate::wire::{Observer, Sent};
+use crate::wire::{CLIENT, Observer, SERVER, Sent};
 
 /// Connections are woken in slots of 2²⁴ ns, about 17 ms.
 const WAKE_SHIFT: u32 = 24;
@@ -23,9 +23,11 @@ const BLOCK_FRAMES: f64 = 3000.0;
 /// The frames of one tap, block by block.
 pub struct TapTraffic {
     mix: Arc<Mix>,
-    tap: TapId,
+    /// Of both directions of each route that crosses the tap.
+    views: Vec<[View; 2]>,
     cursors: Vec<Cursor>,
-    sleeping: Calendar<Connection>,
+    /// Each with the index of its views.
+    sleeping: Calendar<(Connection, u32)>,
     /// Sightings of the packets already sent, by block.
     pending: Calendar<Sighting>,
     /// A block is `1 << block_shift` microseconds long.
@@ -43,13 +45,14 @@ pub struct Draft {
 
 impl Draft {
     pub fn render(&self, block: &mut Block) {
-        block.render(self.span_us.clone(), in_time_order(&self.chunks, self.block_shift));
+        block.render(self.span_us.clone(), in_time_order(&self.chunks, self.block_shift).into_iter());
     }
 }
 
 /// The next arrival of a stream whose route crosses the tap.
 struct Cursor {
     stream: u32,
+    views: u32,
     index: u64,
     due_ns: i64,
 }
@@ -57,18 +60,24 @@ struct Cursor {
 impl TapTraffic {
     pub(crate) fn new(mix: Arc<Mix>, tap: TapId, routes: &[u32], peak_pps: f64) -> TapTraffic {
         let mut cursors = Vec::new();
-        for &route in routes {
+        for (&route, views) in routes.iter().zip(0..) {
             let first = mix.streams.partition_point(|stream| stream.route < route);
             let count = mix.streams[first..].iter().take_while(|stream| stream.route == route).count();
             cursors.extend((first..first + count).map(|at| Cursor {
                 stream: at as u32,
+                views,
                 index: 0,
                 due_ns: i64::MIN,
             }));
         }
         TapTraffic {
+            views: routes
+                .iter()
+                .map(|&route| {
+                    mix.network.routes[route as usize].legs.each_ref().map(|leg| leg.view_from(tap))
+                })
+                .collect(),
             mix,
-            tap,
             cursors,
             sleeping: Calendar::new(-1, (peak_pps as usize / 200_000).clamp(1, 16)),
             pending: Calendar::new(0, (peak_pps as usize / 2_000).clamp(4, 64)),
@@ -114,7 +123,7 @@ impl TapTraffic {
         for index in 0..due.len() {
             prefetch_next(&due, index);
             let mut chunk = std::mem::take(&mut due[index]);
-            chunk.iter_mut().for_each(|connection| self.run(connection, until_ns, &mix));
+            chunk.iter_mut().for_each(|(connection, views)| self.run(connection, *views, until_ns, &mix));
             self.sleeping.recycle(chunk);
         }
         for at in 0..self.cursors.len() {
@@ -131,7 +140,7 @@ impl TapTraffic {
                     cursor.index += 1;
                     let ends = Ends::draw(&mut arrival, &mix);
                     if let Some(connection) = &mut Connection::begin(arrival, ends, &mix) {
-                        self.run(connection, until_ns, &mix);
+                        self.run(connection, self.cursors[at].views, until_ns, &mix);
                     }
                 }
             }
@@ -139,12 +148,11 @@ impl TapTraffic {
     }
 
     #[inline]
-    fn run(&mut self, connection: &mut Connection, until_ns: i64, mix: &Mix) {
-        let route = &mix.network.routes[connection.route as usize];
+    fn run(&mut self, connection: &mut Connection, views: u32, until_ns: i64, mix: &Mix) {
         let mut observer = TapObserver {
-            route,
-            places: route.legs.each_ref().map(|leg| leg.taps().iter().position(|&tap| tap == self.tap)),
-            ends: [connection.ends, connection.ends.reversed()],
+            views: self.views[views as usize],
+            directions: [Direction::new(&connection.ends, CLIENT), Direction::new(&connection.ends, SERVER)],
+            ipv6: connection.ends.ipv6,
             end_ns: mix.end_ns,
             block_shift: self.block_shift,
             pending: &mut self.pending,
@@ -157,17 +165,16 @@ impl TapTraffic {
             }
         }
         if connection.wake_ns < mix.end_ns {
-            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || connection.clone());
+            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || (connection.clone(), views));
         }
     }
 }
 
 /// Copies the packets of one connection that pass the tap.
 struct TapObserver<'a> {
-    route: &'a Route,
-    /// The tap's place in each direction.
-    places: [Option<usize>; 2],
-    ends: [Ends; 2],
+    views: [View; 2],
+    directions: [Direction; 2],
+    ipv6: bool,
     end_ns: i64,
     block_shift: u32,
     pending: &'a mut Calendar<Sighting>,
@@ -176,44 +183,43 @@ struct TapObserver<'a> {
 impl Observer for TapObserver<'_> {
     #[inline(always)]
     fn packet(&mut self, sent: &Sent) {
-        let leg = &self.route.legs[sent.sender];
-        if let Some(place) = self.places[sent.sender]
-            && let Some(stamp_ns) = leg.stamp_ns(place, sent.at_ns, sent.passed, sent.link)
-            && (0..self.end_ns).contains(&stamp_ns)
+        let view = &self.views[sent.sender];
+        // A time before the start becomes a large one.
+        if let Some(stamp_ns) = view.stamp_ns(sent.at_ns, sent.passed, sent.link)
+            && (stamp_ns as u64) < self.end_ns as u64
         {
             let stamp_us = stamp_ns as u64 / US as u64;
             let offset_us = (stamp_us & ((1 << self.block_shift) - 1)) as u16;
             let mut header = sent.header;
-            header.ttl -= leg.routers_before(place);
-            let sighting = || Sighting::new(self.ends[sent.sender], header, offset_us);
-            self.pending.push((stamp_us >> self.block_shift) as i64, sighting);
+            header.ttl -= view.routers_before;
+            let sighting = self.pending.push((stamp_us >> self.block_shift) as i64, Sighting::default);
+            sighting.set(&self.directions[sent.sender], self.ipv6, &header, offset_us);
         }
     }
 }
 
-/// A radix sort by offsets of `bits` bits. Sightings of one microsecond stay in the order of their sending.
-fn in_time_order(chunks: &[Vec<Sighting>], bits: u32) -> impl ExactSizeIterator<Item = &Sighting> {
-    let mut order = Vec::with_capacity(chunks.iter().map(Vec::len).sum());
+/// Sorts by offsets of `bits` bits. Sightings of one microsecond stay in the order of their sending.
+fn in_time_order(chunks: &[Vec<Sighting>], bits: u32) -> Vec<&Sighting> {
+    /// With more microseconds than this for each sighting, comparing is quicker than counting.
+    const SPARSE_US: usize = 32;
+    let count: usize = chunks.iter().map(Vec::len).sum();
+    if count * SPARSE_US < 1 << bits {
+        let mut order: Vec<_> = chunks.iter().flatten().collect();
+        order.sort_by_key(|sighting| sighting.offset_us);
+        return order;
+    }
+    let (mut starts, mut order) = (vec![0u32; 1 << bits], vec![&chunks[0][0]; count]);
     for (index, chunk) in chunks.iter().enumerate() {
         prefetch_next(chunks, index);
-        order.extend(chunk.iter().map(|sighting| (sighting.offset_us, sighting)));
+        chunk.iter().for_each(|sighting| starts[usize::from(sighting.offset_us)] += 1);
     }
-    let digit_bits = if bits <= 10 { bits } else { bits.div_ceil(2) };
-    let mut spare = order.clone();
-    for shift in (0..bits).step_by(digit_bits as usize).take_while(|_| !chunks.is_empty()) {
-        let digit = |offset_us: u16| usize::from(offset_us >> shift) & ((1 << digit_bits) - 1);
-        let mut starts = vec![0u32; 1 << digit_bits];
-        order.iter().for_each(|&(offset_us, _)| starts[digit(offset_us)] += 1);
-        let mut total = 0;
-        for start in &mut starts {
-            total += std::mem::replace(start, total);
-        }
-        for &item in &order {
-            let start = &mut starts[digit(item.0)];
-            spare[*start as usize] = item;
+    starts.iter_mut().fold(0, |total, start| total + std::mem::replace(start, total));
+    for chunk in chunks {
+        for sighting in chunk {
+            let start = &mut starts[usize::from(sighting.offset_us)];
+            order[*start as usize] = sighting;
             *start += 1;
         }
-        std::mem::swap(&mut order, &mut spare);
     }
-    order.into_iter().map(|(_, sighting)| sighting)
+    order
 }

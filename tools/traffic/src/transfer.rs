@@ -1,12 +1,12 @@
 //! One window of data: its burst, the receiver's ACKs, and the repair of whatever was lost.
 
-use std::hint::select_unpredictable;
+use std::hint::{cold_path, select_unpredictable};
 
 use crosstap_packet::Flags;
 
 use crate::random::Chance;
 use crate::routes::Route;
-use crate::wire::{Delivery, Observer, Outgoing, Wire};
+use crate::wire::{CLIENT, Delivery, Observer, Outgoing, SERVER, Wire};
 use crate::{MS, US};
 
 const DELAYED_ACK_NS: i64 = 40 * MS;
@@ -25,6 +25,7 @@ pub struct Habits {
 }
 
 /// What to send.
+#[derive(Clone, Copy)]
 pub struct Window {
     pub sender: usize,
     pub at_ns: i64,
@@ -41,6 +42,7 @@ pub struct Outcome {
     pub lost_any: bool,
 }
 
+#[derive(Clone, Copy, Default)]
 struct DataSegment {
     seq: u32,
     len: u16,
@@ -48,20 +50,77 @@ struct DataSegment {
     received: bool,
 }
 
+impl DataSegment {
+    #[inline(always)]
+    fn end_seq(&self) -> u32 {
+        self.seq.wrapping_add(self.len.into())
+    }
+}
+
+/// A segment that has reached the receiver.
+#[derive(Clone, Copy, Default)]
+struct Arrived {
+    at_ns: i64,
+    ts_val: u32,
+    index: u32,
+}
+
 /// Buffers that every window of a thread reuses.
 #[derive(Default)]
 pub struct Scratch {
     segments: Vec<DataSegment>,
-    arrivals: Vec<(Delivery, usize)>,
+    arrivals: Vec<Arrived>,
+}
+
+/// Sends a window, and repairs it until the receiver has all of it.
+///
+/// Most of the generator's time is spent here. All of [`Flight`] is inlined into this function, since only for a
+/// function's arguments does the compiler know that they do not overlap, and can keep their fields in registers.
+#[inline(never)]
+pub fn send_window(
+    wire: &mut Wire,
+    habits: &Habits,
+    route: &Route,
+    observer: &mut impl Observer,
+    scratch: &mut Scratch,
+    window: Window,
+) -> Outcome {
+    let count = window.segments as usize;
+    if scratch.segments.len() < count {
+        scratch.segments.resize(count, DataSegment::default());
+        scratch.arrivals.resize(count, Arrived::default());
+    }
+    let flight = Flight {
+        wire,
+        habits,
+        route,
+        observer,
+        segments: &mut scratch.segments[..count],
+        arrivals: &mut scratch.arrivals[..count],
+        arrived: 0,
+        window,
+        in_order: 0,
+        highest: 0..0,
+        first_ack: None,
+        last_ack: None,
+    };
+    // With the sender a constant, each host's fields lie at fixed places.
+    match window.sender {
+        CLIENT => Flight { window: Window { sender: CLIENT, ..window }, ..flight }.run(),
+        _ => Flight { window: Window { sender: SERVER, ..window }, ..flight }.run(),
+    }
 }
 
 /// A window in progress.
-pub struct Flight<'a, O> {
+struct Flight<'a, O> {
     wire: &'a mut Wire,
     habits: &'a Habits,
     route: &'a Route,
     observer: &'a mut O,
-    scratch: &'a mut Scratch,
+    segments: &'a mut [DataSegment],
+    /// The first `arrived` are those of the latest burst or repair.
+    arrivals: &'a mut [Arrived],
+    arrived: usize,
     window: Window,
     /// The receiver has every segment below this.
     in_order: usize,
@@ -72,48 +131,30 @@ pub struct Flight<'a, O> {
     last_ack: Option<Delivery>,
 }
 
-impl<'a, O: Observer> Flight<'a, O> {
-    pub fn new(
-        wire: &'a mut Wire,
-        habits: &'a Habits,
-        route: &'a Route,
-        observer: &'a mut O,
-        scratch: &'a mut Scratch,
-        window: Window,
-    ) -> Self {
-        let (first_ack, last_ack) = (None, None);
-        Flight {
-            wire,
-            habits,
-            route,
-            observer,
-            scratch,
-            window,
-            in_order: 0,
-            highest: 0..0,
-            first_ack,
-            last_ack,
-        }
-    }
-
-    pub fn run(mut self) -> Outcome {
-        let (sender, count) = (self.window.sender, self.window.segments as usize);
+impl<O: Observer> Flight<'_, O> {
+    #[inline(always)]
+    fn run(mut self) -> Outcome {
+        let (sender, count) = (self.window.sender, self.segments.len());
         let reordered = self.burst();
-        let lost_any = self.scratch.arrivals.len() < count;
-        let mut received_ns = self.receive();
-        let mut timeout_ns = self.wire.rto_ns();
-        while self.in_order < count {
+        let lost_any = self.arrived < count;
+        let mut timeouts = 0;
+        let received_ns = loop {
+            let received_ns = self.receive();
+            if self.in_order == count {
+                break received_ns;
+            }
+            cold_path();
             let sent_ns = self.wire.hosts[sender].sent_ns;
             let acked_ns = self.last_ack.map_or(sent_ns, |ack| self.take_ack(ack)).max(sent_ns);
             // SACK blocks reveal the holes below them. Only a timeout reveals a lost tail, or a lost repair.
-            if self.highest.start > self.in_order && !self.scratch.arrivals.is_empty() {
-                self.resend(self.highest.start, acked_ns + 50 * US);
+            let (end, wait_ns) = if self.highest.start > self.in_order && self.arrived > 0 {
+                (self.highest.start, 50 * US)
             } else {
-                self.resend(count, acked_ns + timeout_ns);
-                timeout_ns *= 2;
-            }
-            received_ns = self.receive();
-        }
+                timeouts += 1;
+                (count, self.wire.rto_ns() << (timeouts - 1))
+            };
+            self.resend(end, acked_ns + wait_ns);
+        };
         if self.window.last && self.window.awaits_reply {
             if let Some(ack) = self.last_ack {
                 self.take_ack(ack);
@@ -127,62 +168,73 @@ impl<'a, O: Observer> Flight<'a, O> {
         Outcome { next_ns: next_ns.max(self.wire.hosts[sender].sent_ns), lost_any }
     }
 
+    #[inline(always)]
     fn take_ack(&mut self, ack: Delivery) -> i64 {
         self.wire.hosts[self.window.sender].ts_recent = ack.ts_val;
         ack.at_ns
     }
 
     /// Sends every segment once. Returns whether any was overtaken.
+    #[inline(always)]
     fn burst(&mut self) -> bool {
         let Window { sender, segments, last, .. } = self.window;
         let full = self.wire.mss - if self.wire.timestamps { 12 } else { 0 };
-        let spacing_ns =
-            i64::from(self.habits.spacing_ns).min(self.wire.longest_burst_ns() / i64::from(segments));
+        let (mut spacing_ns, longest_ns) = (i64::from(self.habits.spacing_ns), self.wire.longest_burst_ns());
+        if spacing_ns * i64::from(segments) > longest_ns {
+            spacing_ns = longest_ns / i64::from(segments);
+        }
         let mut at_ns = self.window.at_ns.max(self.wire.hosts[sender].sent_ns);
         let mut reordered = false;
-        self.scratch.segments.clear();
-        self.scratch.arrivals.clear();
-        for index in 0..segments {
+        for index in 0..self.segments.len() {
             let bits = self.wire.random.bits();
-            let to_come = segments - 1 - index;
+            let to_come = self.segments.len() - 1 - index;
             let short = (last & (to_come == 0)) | (((bits >> 24) as u8) < self.habits.short_in_256);
             let short_len = 24 + (((bits >> 32 & 0xffff) * u64::from(full - 24)) >> 16) as u16;
             let len = select_unpredictable(short, short_len, full);
             let mut outgoing = self.wire.bare(sender, Flags::ACK | Flags(Flags::PSH.0 * u8::from(short)));
             (outgoing.len, outgoing.losable) = (len, true);
-            if to_come > 0 && self.habits.reorder.hits(bits) {
+            if self.habits.reorder.hits(bits) && to_come > 0 {
+                cold_path();
                 let passing = self.wire.random.between(1, 4);
                 outgoing.held_ns = spacing_ns * (2 * passing + 1) / 2 + 2 * US;
                 reordered = true;
             }
-            if let Some(delivery) = self.wire.send(sender, at_ns, outgoing, self.route, self.observer) {
-                self.scratch.arrivals.push((delivery, index as usize));
-            }
-            self.scratch.segments.push(DataSegment { seq: outgoing.seq, len, sends: 1, received: false });
+            self.segments[index] = DataSegment { seq: outgoing.seq, len, sends: 1, received: false };
+            let delivery = self.wire.send(sender, at_ns, outgoing, self.route, self.observer);
+            self.note_arrival(index, delivery);
             self.wire.hosts[sender].next_seq = outgoing.seq.wrapping_add(len.into());
             at_ns += spacing_ns / 2 + ((spacing_ns * (bits >> 48) as i64) >> 16);
         }
         if reordered {
-            self.scratch.arrivals.sort_by_key(|(delivery, _)| delivery.at_ns);
+            self.arrivals[..self.arrived].sort_by_key(|arrived| arrived.at_ns);
         }
         reordered
     }
 
+    #[inline(always)]
+    fn note_arrival(&mut self, index: usize, delivery: Option<Delivery>) {
+        if let Some(Delivery { at_ns, ts_val }) = delivery {
+            self.arrivals[self.arrived] = Arrived { at_ns, ts_val, index: index as u32 };
+            self.arrived += 1;
+        }
+    }
+
     /// Sends the missing segments below `end` again.
+    #[inline(always)]
     fn resend(&mut self, end: usize, mut at_ns: i64) {
-        self.scratch.arrivals.clear();
+        self.arrived = 0;
         for index in self.in_order..end {
-            if !self.scratch.segments[index].received {
-                let delivery =
-                    self.send_again(index, at_ns, self.scratch.segments[index].sends < MOST_LOSSES);
-                self.scratch.arrivals.extend(delivery.map(|delivery| (delivery, index)));
+            if !self.segments[index].received {
+                let delivery = self.send_again(index, at_ns, self.segments[index].sends < MOST_LOSSES);
+                self.note_arrival(index, delivery);
                 at_ns += i64::from(self.habits.spacing_ns);
             }
         }
     }
 
+    #[inline(always)]
     fn send_again(&mut self, index: usize, at_ns: i64, losable: bool) -> Option<Delivery> {
-        let segment = &mut self.scratch.segments[index];
+        let segment = &mut self.segments[index];
         segment.sends += 1;
         let outgoing = Outgoing {
             flags: Flags::ACK,
@@ -196,27 +248,38 @@ impl<'a, O: Observer> Flight<'a, O> {
     }
 
     /// The receiver takes in the arrivals and acknowledges them. Returns when it had the last.
+    #[inline(always)]
     fn receive(&mut self) -> i64 {
         let receiver = 1 - self.window.sender;
-        let count = self.scratch.arrivals.len();
+        let count = self.arrived;
         // Queues near the receiver add to this window's round trip.
         let queue_ns = 10 * US + self.wire.random.octaves(self.wire.rtt_ns() >> 9, 7);
         let (mut unacked, mut at_ns) = (0, i64::MIN);
         for position in 0..count {
-            let (delivery, index) = self.scratch.arrivals[position];
+            let delivery = self.arrivals[position];
+            let index = delivery.index as usize;
             at_ns = delivery.at_ns + queue_ns;
             let had_holes = self.highest.end > self.in_order;
             let advanced = index == self.in_order;
-            let sack = self.accept(index);
+            let sack = if advanced && !had_holes {
+                self.in_order += 1;
+                self.wire.hosts[receiver].ack = self.segments[index].end_seq();
+                None
+            } else {
+                cold_path();
+                self.accept_among_holes(index)
+            };
             if advanced && unacked == 0 {
                 self.wire.hosts[receiver].ts_recent = delivery.ts_val;
             }
             unacked += 1;
             let prompt = had_holes || !advanced || unacked >= self.habits.ack_every;
             let mut ack = Outgoing { sack, ..self.wire.bare(receiver, Flags::ACK) };
-            if self.in_order == self.scratch.segments.len() {
+            if self.in_order == self.segments.len() {
                 self.acknowledge_all(at_ns, prompt);
-            } else if prompt || position + 1 == count {
+                break;
+            }
+            if prompt || position + 1 == count {
                 ack.losable = position + 1 < count;
                 self.acknowledge(at_ns, ack, advanced);
                 unacked = 0;
@@ -226,13 +289,13 @@ impl<'a, O: Observer> Flight<'a, O> {
     }
 
     /// Gives a segment to the receiver. Returns the SACK block that its ACK would carry.
-    #[inline]
-    fn accept(&mut self, index: usize) -> Option<[u32; 2]> {
-        let segments = &mut self.scratch.segments;
+    #[inline(always)]
+    fn accept_among_holes(&mut self, index: usize) -> Option<[u32; 2]> {
+        let segments = &mut *self.segments;
         segments[index].received = true;
         let run_end =
             |from: usize| from + segments[from..].iter().take_while(|segment| segment.received).count();
-        let end_seq = |end: usize| segments[end - 1].seq.wrapping_add(segments[end - 1].len.into());
+        let end_seq = |end: usize| segments[end - 1].end_seq();
         let block = if index == self.in_order {
             self.in_order = run_end(index);
             self.wire.hosts[1 - self.window.sender].ack = end_seq(self.in_order);
@@ -267,6 +330,7 @@ impl<'a, O: Observer> Flight<'a, O> {
     }
 
     /// The ACK that completes the window: carried by the reply, delayed, closing the window, or lost.
+    #[inline(always)]
     fn acknowledge_all(&mut self, mut at_ns: i64, prompt: bool) {
         let Window { sender, last, awaits_reply, .. } = self.window;
         let plain = self.wire.bare(1 - sender, Flags::ACK);
@@ -285,13 +349,12 @@ impl<'a, O: Observer> Flight<'a, O> {
             self.acknowledge(at_ns + stall_ns, plain, true);
         } else if !self.acknowledge(at_ns, Outgoing { losable: last, ..plain }, true) {
             // The sender times out, and repeats a segment that had arrived. The answer is a D-SACK.
-            let index = self.scratch.segments.len() - 1;
+            let index = self.segments.len() - 1;
             let acked_ns = self.last_ack.map_or(i64::MIN, |ack| self.take_ack(ack));
             let timeout_ns = acked_ns.max(self.wire.hosts[sender].sent_ns) + self.wire.rto_ns();
             let delivery = self.send_again(index, timeout_ns, false).expect("it is not losable");
-            let DataSegment { seq, len, .. } = self.scratch.segments[index];
             self.wire.hosts[1 - sender].ts_recent = delivery.ts_val;
-            let sack = Some([seq, seq.wrapping_add(len.into())]);
+            let sack = Some([self.segments[index].seq, self.segments[index].end_seq()]);
             self.acknowledge(delivery.at_ns + 30 * US, Outgoing { sack, ..plain }, false);
         }
     }

@@ -1,5 +1,7 @@
 //! Two hosts and the path between them: what each packet says, and how far it gets.
 
+use std::hint::cold_path;
+
 use crosstap_packet::{Flags, Marks};
 
 use crate::random::{Chance, Random};
@@ -130,7 +132,9 @@ impl Host {
 
     #[inline]
     pub fn clock(&self, at_ns: i64) -> u32 {
-        self.ts_offset.wrapping_add(at_ns.div_euclid(MS) as u32)
+        // Whole turns of the clock make the time positive, which is quicker to divide.
+        const TURNS_NS: i64 = MS << 40;
+        self.ts_offset.wrapping_add(((at_ns + TURNS_NS) as u64 / MS as u64) as u32)
     }
 }
 
@@ -211,8 +215,10 @@ impl Wire {
         let (lost, passed) = if let Some(passed) = outgoing.dies {
             (true, passed)
         } else if outgoing.losable && self.loss.hits(bits) {
+            cold_path();
             (true, self.random.between(0, i64::from(leg.hops()) + 1) as u8)
         } else if outgoing.losable && leg.pair_loss.hits(bits >> 24) {
+            cold_path();
             (true, 1)
         } else {
             (false, leg.hops())

@@ -71,7 +71,7 @@ impl Connection {
         let mss =
             random.pick(&[1460, 1460, 1460, 1452, 1412, 1400, 1360, 1240]) - if ends.ipv6 { 20 } else { 0 };
         let (mut habits, mut pace, mut loss) = (Habits::default(), Pace::default(), Chance::default());
-        if phase == Phase::Handshake {
+        if matches!(phase, Phase::Handshake) {
             // Half of the paths lose nothing, and most do not reorder. The factors have mean 1.
             loss = Chance::of(mix.settings.loss * random.pick(&[0.0, 0.0, 0.0, 0.0, 0.5, 1.0, 2.0, 4.5]));
             habits = Habits {

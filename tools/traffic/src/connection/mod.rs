@@ -9,7 +9,7 @@ use silence::{Silences, Waking};
 use crate::address::Ends;
 use crate::mix::Mix;
 use crate::routes::Route;
-use crate::transfer::{Flight, Habits, Scratch, Window};
+use crate::transfer::{Habits, Scratch, Window, send_window};
 use crate::wire::{CLIENT, Observer, Outgoing, SERVER, Wire};
 use crate::{MS, SECOND, US};
 
@@ -89,7 +89,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn is_over(&self) -> bool {
-        self.phase == Phase::Over
+        matches!(self.phase, Phase::Over)
     }
 
     pub fn rtt_ns(&self) -> i64 {
@@ -221,7 +221,7 @@ impl Connection {
         let (last, awaits_reply) = (message.segments_left == 0, message.reply_segments > 0);
         let window =
             Window { sender: message.sender.into(), at_ns: self.wake_ns, segments, last, awaits_reply };
-        let outcome = Flight::new(&mut self.wire, &self.habits, route, observer, scratch, window).run();
+        let outcome = send_window(&mut self.wire, &self.habits, route, observer, scratch, window);
         self.wake_ns = outcome.next_ns;
         if !last {
             message.window = if outcome.lost_any {
