@@ -1,10 +1,14 @@
 //! A queue of things due in the future, in slots of equal length.
 
-use crosstap_packet::{CACHE_LINE_BYTES, prefetch_far};
+use std::ops::Range;
+
+use crosstap_packet::prefetch_far;
 
 /// A busier tap has longer chunks, and needs more of them in reserve. To keep all would hold on to the memory of the
 /// largest burst so far, which grows for as long as the traffic lasts.
 const SPARE_PER_CHUNK_ITEM: usize = 64;
+/// A push fetches the memory of the item this much further on in its chunk.
+const PREFETCH_ITEMS: usize = 3;
 
 /// Slots are made of equal chunks. None is ever copied to grow, and the next to be filled is
 /// the last that was emptied, which is still in the processor's cache.
@@ -37,7 +41,7 @@ impl<T> Calendar<T> {
 
     /// The item is made once there is room, so that it is written straight to its place.
     #[inline(always)]
-    pub fn push(&mut self, slot: i64, item: impl FnOnce() -> T) -> &mut T {
+    pub fn push(&mut self, slot: i64, item: impl FnOnce() -> T) {
         let has_room = |chunk: &Vec<T>| chunk.len() != chunk.capacity();
         while (slot - self.next) as usize >= self.filling.len() || !has_room(&self.filling[self.place(slot)])
         {
@@ -45,10 +49,8 @@ impl<T> Calendar<T> {
         }
         let place = self.place(slot);
         let chunk = &mut self.filling[place];
-        let len = chunk.len();
-        prefetch(chunk.as_ptr().wrapping_add(len + 1), 1);
+        prefetch_far(chunk.as_ptr().wrapping_add(chunk.len() + PREFETCH_ITEMS));
         chunk.push(item());
-        &mut chunk[len]
     }
 
     #[inline(always)]
@@ -92,25 +94,18 @@ impl<T> Calendar<T> {
         chunks
     }
 
+    /// Where the next slot's items lie in memory.
+    pub fn next_addresses(&self) -> Vec<Range<usize>> {
+        let place = self.place(self.next);
+        let chunks = self.full[place].iter().chain([&self.filling[place]]);
+        chunks.map(|chunk| chunk.as_ptr_range()).map(|items| items.start.addr()..items.end.addr()).collect()
+    }
+
     pub fn recycle(&mut self, mut chunk: Vec<T>) {
         if self.spare.len() < SPARE_PER_CHUNK_ITEM * self.chunk_len {
             chunk.clear();
             self.spare.push(chunk);
         }
-    }
-}
-
-/// Starts loading the memory of `count` items.
-#[inline(always)]
-fn prefetch<T>(items: *const T, count: usize) {
-    let lines = (count * size_of::<T>()).div_ceil(CACHE_LINE_BYTES);
-    (0..lines).for_each(|line| prefetch_far(items.cast::<u8>().wrapping_add(line * CACHE_LINE_BYTES)));
-}
-
-/// Starts loading the chunk after the one at `index`, which was filled too long ago to be in the cache.
-pub fn prefetch_next<T>(chunks: &[Vec<T>], index: usize) {
-    if let Some(next) = chunks.get(index + 1) {
-        prefetch(next.as_ptr(), next.len());
     }
 }
 

@@ -36,10 +36,10 @@ impl Direction {
 pub struct Sighting {
     direction: Direction,
     /// The TCP header from the sequence number to the window, but for its length.
-    tcp: [u8; 12],
-    timestamps: [u8; 8],
+    tcp: [u32; 3],
+    timestamps: [u32; 2],
     /// The SACK block. A SYN has none, and has its MSS and window scale options here.
-    extra: [u8; 8],
+    extra: [u32; 2],
     len: u16,
     ip_id: u16,
     ttl: u8,
@@ -53,25 +53,27 @@ const _: () = assert!(size_of::<Sighting>() == 64);
 
 impl Sighting {
     #[inline(always)]
-    pub fn set(&mut self, direction: &Direction, ipv6: bool, header: &Header, offset_us: u16) {
+    pub fn new(direction: &Direction, ipv6: bool, header: &Header, offset_us: u16) -> Sighting {
         let syn = header.flags.any(Flags::SYN);
-        self.direction = *direction;
-        put(&mut self.tcp, 0, header.seq.to_be_bytes());
-        put(&mut self.tcp, 4, header.ack.to_be_bytes());
-        put(&mut self.tcp, 8, (u32::from(header.flags.0) << 16 | u32::from(header.window)).to_be_bytes());
-        put(&mut self.timestamps, 0, header.ts_val.to_be_bytes());
-        put(&mut self.timestamps, 4, header.ts_ecr.to_be_bytes());
         let [high, low] = header.mss.to_be_bytes();
-        self.extra = if syn {
-            [2, 4, high, low, 1, 3, 3, WINDOW_SCALE]
-        } else {
-            (u64::from(header.sack[0]) << 32 | u64::from(header.sack[1])).to_be_bytes()
-        };
-        (self.len, self.ip_id, self.ttl, self.offset_us) = (header.len, header.ip_id, header.ttl, offset_us);
-        self.layout = (Layout::IPV6 * u8::from(ipv6))
-            | (Layout::SYN * u8::from(syn))
-            | (Layout::TIMESTAMPS * u8::from(header.options.any(Marks::TIMESTAMPS)))
-            | (Layout::SACK * u8::from(header.options.any(Marks::SACK)));
+        let control = u32::from(header.flags.0) << 16 | u32::from(header.window);
+        Sighting {
+            direction: *direction,
+            tcp: [header.seq.to_be(), header.ack.to_be(), control.to_be()],
+            timestamps: [header.ts_val.to_be(), header.ts_ecr.to_be()],
+            extra: match syn {
+                true => [u32::from_ne_bytes([2, 4, high, low]), u32::from_ne_bytes([1, 3, 3, WINDOW_SCALE])],
+                false => [header.sack[0].to_be(), header.sack[1].to_be()],
+            },
+            len: header.len,
+            ip_id: header.ip_id,
+            ttl: header.ttl,
+            layout: (Layout::IPV6 * u8::from(ipv6))
+                | (Layout::SYN * u8::from(syn))
+                | (Layout::TIMESTAMPS * u8::from(header.options.any(Marks::TIMESTAMPS)))
+                | (Layout::SACK * u8::from(header.options.any(Marks::SACK))),
+            offset_us,
+        }
     }
 }
 
@@ -134,6 +136,11 @@ impl Block {
 #[inline(always)]
 fn put<const N: usize>(out: &mut [u8], at: usize, bytes: [u8; N]) {
     out[at..at + N].copy_from_slice(&bytes);
+}
+
+#[inline(always)]
+fn put_words<const N: usize>(out: &mut [u8], at: usize, words: [u32; N]) {
+    (0..N).for_each(|index| put(out, at + 4 * index, words[index].to_ne_bytes()));
 }
 
 /// Where one kind of frame has its fields, and its constant bytes. Kinds alternate at random, so branches on them
@@ -235,11 +242,11 @@ fn write_headers(sighting: &Sighting, out: &mut [u8; REACH]) -> u16 {
     put(out, 38, V6_PREFIX);
     put(out, layout.destination_at.into(), *destination);
     out[tcp_at..tcp_at + 4].copy_from_slice(ports.as_flattened());
-    put(out, tcp_at + 4, sighting.tcp);
+    put_words(out, tcp_at + 4, sighting.tcp);
     put(out, tcp_at + 12, [layout.data_offset]);
     put(out, tcp_at + 16, layout.options);
-    put(out, layout.timestamps_at.into(), sighting.timestamps);
-    put(out, layout.extra_at.into(), sighting.extra);
+    put_words(out, layout.timestamps_at.into(), sighting.timestamps);
+    put_words(out, layout.extra_at.into(), sighting.extra);
     layout.captured.into()
 }
 

@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_packet::TapId;
+use crosstap_packet::{CACHE_LINE_BYTES, TapId, prefetch_far};
 
 use crate::US;
 use crate::address::Ends;
-use crate::calendar::{Calendar, prefetch_next};
+use crate::calendar::Calendar;
 use crate::connection::Connection;
 use crate::frame::{Block, Direction, Sighting};
 use crate::mix::Mix;
@@ -19,6 +19,8 @@ use crate::wire::{CLIENT, Observer, SERVER, Sent};
 const WAKE_SHIFT: u32 = 24;
 /// Blocks are sized for about this many frames, and stay in the processor's cache.
 const BLOCK_FRAMES: f64 = 3000.0;
+/// A connection is fetched from memory this many turns before its own.
+const PREFETCH_CONNECTIONS: usize = 4;
 
 /// The frames of one tap, block by block.
 pub struct TapTraffic {
@@ -26,8 +28,11 @@ pub struct TapTraffic {
     /// Of both directions of each route that crosses the tap.
     views: Vec<[View; 2]>,
     cursors: Vec<Cursor>,
-    /// Each with the index of its views.
-    sleeping: Calendar<(Connection, u32)>,
+    /// The connections that have more to send. They stay in their places.
+    connections: Vec<Watched>,
+    vacant: Vec<u32>,
+    /// Their places, by when they wake.
+    sleeping: Calendar<u32>,
     /// Sightings of the packets already sent, by block.
     pending: Calendar<Sighting>,
     /// A block is `1 << block_shift` microseconds long.
@@ -41,13 +46,37 @@ pub struct Draft {
     span_us: Range<u64>,
     block_shift: u32,
     chunks: Vec<Vec<Sighting>>,
+    /// The addresses of the next block's sightings, which are fetched from memory while this one is rendered.
+    next: Vec<Range<usize>>,
 }
 
 impl Draft {
     pub fn render(&self, block: &mut Block) {
-        block.render(self.span_us.clone(), in_time_order(&self.chunks, self.block_shift).into_iter());
+        let (mut chunks, mut lines) = (self.next.iter(), 0..0);
+        let fetch = |_: &&Sighting| {
+            if lines.is_empty()
+                && let Some(chunk) = chunks.next()
+            {
+                lines = chunk.clone();
+            }
+            prefetch_far(std::ptr::without_provenance::<u8>(lines.start));
+            lines.start += size_of::<Sighting>();
+        };
+        block.render(
+            self.span_us.clone(),
+            in_time_order(&self.chunks, self.block_shift).into_iter().inspect(fetch),
+        );
     }
 }
+
+/// A connection, and the index of the tap's views of it.
+#[repr(align(64))]
+struct Watched {
+    connection: Connection,
+    views: u32,
+}
+
+const _: () = assert!(size_of::<Watched>() == 4 * CACHE_LINE_BYTES);
 
 /// The next arrival of a stream whose route crosses the tap.
 struct Cursor {
@@ -79,7 +108,9 @@ impl TapTraffic {
                 .collect(),
             mix,
             cursors,
-            sleeping: Calendar::new(-1, (peak_pps as usize / 200_000).clamp(1, 16)),
+            connections: Vec::new(),
+            vacant: Vec::new(),
+            sleeping: Calendar::new(-1, (peak_pps as usize / 10_000).clamp(4, 128)),
             pending: Calendar::new(0, (peak_pps as usize / 2_000).clamp(4, 64)),
             block_shift: ((BLOCK_FRAMES * 1e6 / peak_pps) as u64).max(1).ilog2().clamp(8, 15),
             scratch: Scratch::default(),
@@ -107,7 +138,12 @@ impl TapTraffic {
             self.wake_next_slot();
         }
         let span_us = start_us + from_us as u64..start_us + until_us as u64;
-        *draft = Draft { span_us, block_shift: self.block_shift, chunks: self.pending.pop() };
+        *draft = Draft {
+            span_us,
+            block_shift: self.block_shift,
+            chunks: self.pending.pop(),
+            next: self.pending.next_addresses(),
+        };
         from_us < end_us
     }
 
@@ -117,14 +153,17 @@ impl TapTraffic {
 
     /// Sends every packet that is due in the next slot. The first slot holds all that precedes the start.
     fn wake_next_slot(&mut self) {
-        let mut due = self.sleeping.pop();
+        let chunks = self.sleeping.pop();
+        let due = chunks.concat();
+        chunks.into_iter().for_each(|chunk| self.sleeping.recycle(chunk));
         let until_ns = self.sleeping.next_slot() << WAKE_SHIFT;
         let mix = Arc::clone(&self.mix);
-        for index in 0..due.len() {
-            prefetch_next(&due, index);
-            let mut chunk = std::mem::take(&mut due[index]);
-            chunk.iter_mut().for_each(|(connection, views)| self.run(connection, *views, until_ns, &mix));
-            self.sleeping.recycle(chunk);
+        for (index, &place) in due.iter().enumerate() {
+            if let Some(&later) = due.get(index + PREFETCH_CONNECTIONS) {
+                let later = std::ptr::from_ref(&self.connections[later as usize]);
+                (0..4).for_each(|line| prefetch_far(later.wrapping_byte_add(line * CACHE_LINE_BYTES)));
+            }
+            self.run(place, until_ns, &mix);
         }
         for at in 0..self.cursors.len() {
             while self.cursors[at].due_ns < until_ns {
@@ -139,8 +178,14 @@ impl TapTraffic {
                 {
                     cursor.index += 1;
                     let ends = Ends::draw(&mut arrival, &mix);
-                    if let Some(connection) = &mut Connection::begin(arrival, ends, &mix) {
-                        self.run(connection, self.cursors[at].views, until_ns, &mix);
+                    if let Some(connection) = Connection::begin(arrival, ends, &mix) {
+                        let entry = Watched { connection, views: cursor.views };
+                        let place = self.vacant.pop().unwrap_or(self.connections.len() as u32);
+                        match self.connections.get_mut(place as usize) {
+                            Some(vacant) => *vacant = entry,
+                            None => self.connections.push(entry),
+                        }
+                        self.run(place, until_ns, &mix);
                     }
                 }
             }
@@ -148,9 +193,10 @@ impl TapTraffic {
     }
 
     #[inline]
-    fn run(&mut self, connection: &mut Connection, views: u32, until_ns: i64, mix: &Mix) {
+    fn run(&mut self, place: u32, until_ns: i64, mix: &Mix) {
+        let Watched { connection, views } = &mut self.connections[place as usize];
         let mut observer = TapObserver {
-            views: self.views[views as usize],
+            views: self.views[*views as usize],
             directions: [Direction::new(&connection.ends, CLIENT), Direction::new(&connection.ends, SERVER)],
             ipv6: connection.ends.ipv6,
             end_ns: mix.end_ns,
@@ -160,12 +206,14 @@ impl TapTraffic {
         while connection.wake_ns < until_ns {
             connection.step(mix, &mut self.scratch, &mut observer);
             if connection.is_over() {
-                let Some(successor) = connection.successor(mix) else { return };
+                let Some(successor) = connection.successor(mix) else { return self.vacant.push(place) };
                 *connection = successor;
             }
         }
         if connection.wake_ns < mix.end_ns {
-            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || (connection.clone(), views));
+            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || place);
+        } else {
+            self.vacant.push(place);
         }
     }
 }
@@ -192,8 +240,12 @@ impl Observer for TapObserver<'_> {
             let offset_us = (stamp_us & ((1 << self.block_shift) - 1)) as u16;
             let mut header = sent.header;
             header.ttl -= view.routers_before;
-            let sighting = self.pending.push((stamp_us >> self.block_shift) as i64, Sighting::default);
-            sighting.set(&self.directions[sent.sender], self.ipv6, &header, offset_us);
+            let direction = &self.directions[sent.sender];
+            self.pending.push(
+                (stamp_us >> self.block_shift) as i64,
+                #[inline(always)]
+                || Sighting::new(direction, self.ipv6, &header, offset_us),
+            );
         }
     }
 }
@@ -209,8 +261,7 @@ fn in_time_order(chunks: &[Vec<Sighting>], bits: u32) -> Vec<&Sighting> {
         return order;
     }
     let (mut starts, mut order) = (vec![0u32; 1 << bits], vec![&chunks[0][0]; count]);
-    for (index, chunk) in chunks.iter().enumerate() {
-        prefetch_next(chunks, index);
+    for chunk in chunks {
         chunk.iter().for_each(|sighting| starts[usize::from(sighting.offset_us)] += 1);
     }
     starts.iter_mut().fold(0, |total, start| total + std::mem::replace(start, total));

@@ -90,24 +90,12 @@ pub fn send_window(
         scratch.segments.resize(count, DataSegment::default());
         scratch.arrivals.resize(count, Arrived::default());
     }
-    let flight = Flight {
-        wire,
-        habits,
-        route,
-        observer,
-        segments: &mut scratch.segments[..count],
-        arrivals: &mut scratch.arrivals[..count],
-        arrived: 0,
-        window,
-        in_order: 0,
-        highest: 0..0,
-        first_ack: None,
-        last_ack: None,
-    };
     // With the sender a constant, each host's fields lie at fixed places.
     match window.sender {
-        CLIENT => Flight { window: Window { sender: CLIENT, ..window }, ..flight }.run(),
-        _ => Flight { window: Window { sender: SERVER, ..window }, ..flight }.run(),
+        CLIENT => {
+            Flight::new(wire, habits, route, observer, scratch, Window { sender: CLIENT, ..window }).run()
+        }
+        _ => Flight::new(wire, habits, route, observer, scratch, Window { sender: SERVER, ..window }).run(),
     }
 }
 
@@ -131,7 +119,32 @@ struct Flight<'a, O> {
     last_ack: Option<Delivery>,
 }
 
-impl<O: Observer> Flight<'_, O> {
+impl<'a, O: Observer> Flight<'a, O> {
+    #[inline(always)]
+    fn new(
+        wire: &'a mut Wire,
+        habits: &'a Habits,
+        route: &'a Route,
+        observer: &'a mut O,
+        scratch: &'a mut Scratch,
+        window: Window,
+    ) -> Self {
+        Flight {
+            wire,
+            habits,
+            route,
+            observer,
+            segments: &mut scratch.segments[..window.segments as usize],
+            arrivals: &mut scratch.arrivals[..window.segments as usize],
+            arrived: 0,
+            window,
+            in_order: 0,
+            highest: 0..0,
+            first_ack: None,
+            last_ack: None,
+        }
+    }
+
     #[inline(always)]
     fn run(mut self) -> Outcome {
         let (sender, count) = (self.window.sender, self.segments.len());
@@ -320,7 +333,7 @@ impl<O: Observer> Flight<'_, O> {
         let bits = self.wire.random.bits();
         // The application reads in fits and starts. A duplicate ACK must repeat the window.
         let window = &mut self.wire.hosts[receiver].window;
-        let changed = (*window + (bits >> 8) as u16 % 8).saturating_sub(3).min(60_000);
+        let changed = (*window + (bits >> 8) as u32 % 8).saturating_sub(3).min(60_000);
         *window = select_unpredictable(advanced & (bits & 3 == 0), changed, *window);
         let jitter_ns = ((bits >> 48) as i64 * i64::from(self.habits.spacing_ns.min(100_000))) >> 17;
         let delivery = self.wire.send(receiver, at_ns + jitter_ns, ack, self.route, self.observer);

@@ -104,7 +104,8 @@ pub struct Host {
     ts_offset: u32,
     /// The one-way delay to the carrier's network.
     pub access_ns: u32,
-    pub window: u16,
+    /// It fits 16 bits, but a narrow store stalls the wider load that the compiler follows it with.
+    pub window: u32,
     ip_id: u16,
     ip_ids: IpIds,
     ttl: u8,
@@ -122,7 +123,7 @@ impl Host {
             ts_recent: 0,
             ts_offset: (numbers >> 32) as u32,
             access_ns: access_ns as u32,
-            window: 2048 + (more as u16 >> 2),
+            window: 2048 + u32::from(more as u16 >> 2),
             ip_id: (more >> 16) as u16,
             ip_ids: [counting, counting, counting, counting, IpIds::SHARED, zero, zero, IpIds::RANDOM]
                 [(more >> 32) as usize % 8],
@@ -203,7 +204,7 @@ impl Wire {
             window: match () {
                 _ if outgoing.zero_window || outgoing.flags.any(Flags::RST) => 0,
                 _ if syn => 64_240,
-                _ => host.window,
+                _ => host.window as u16,
             },
             ip_id: host.ip_id,
             mss: self.mss,
