@@ -3,7 +3,7 @@
 #![no_main]
 
 use crosstap_fuzz::{RULES, Script};
-use crosstap_tcp::{Connection, STATE_VERSION};
+use crosstap_tcp::{Bound, Connection, STATE_VERSION};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     for version in 1..=STATE_VERSION {
@@ -15,9 +15,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (before, after) = others.split_at(others.len() * 3 / 4);
     let play = |connection: &mut Connection, packets: &[(_, crosstap_packet::Packet)]| {
         for (tap, packet) in packets {
-            let in_order = packet.segment.time_us >= connection.last_seen_us();
-            if in_order && connection.fit(*tap, &packet.segment, &RULES).is_some() {
-                connection.observe(*tap, &packet.segment, &RULES);
+            if packet.segment.time_us >= connection.last_seen_us() {
+                connection.observe(&mut &[(*tap, &packet.segment)][..], Bound::NONE, &RULES);
             }
         }
         connection.record(&first.key, &RULES);

@@ -1,4 +1,5 @@
-//! What the inference costs on generated traffic, apart from any table: CPU time per call and bytes per connection.
+//! What handshakes, records and stored state cost on generated traffic, apart from any table: CPU time per call and bytes
+//! per connection. The `tracker` example of `crosstap-conntrack` times packets.
 //!
 //!     cargo run --release -p crosstap-tcp --example cost -- [PROFILE]
 
@@ -6,12 +7,11 @@ use std::collections::HashMap;
 use std::hint::black_box;
 
 use crosstap_packet::{FlowKey, Parser, Segment, TapId};
-use crosstap_tcp::{Connection, HalfOpen, Rules, STATE_VERSION};
+use crosstap_tcp::{Bound, Connection, HalfOpen, Rules, STATE_VERSION};
 use crosstap_traffic::{Block, Profile, Traffic};
 
 const RULES: Rules =
     Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
-const STEP_US: u64 = 2_000_000;
 const REPEATS: usize = 7;
 
 type Sightings = Vec<(TapId, Segment)>;
@@ -27,31 +27,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let bare = connections.iter().filter(|connection| connection.is_half_open()).count();
     println!("{} handshakes stay compact, and {bare} need the full state", compact.len());
 
-    for (name, taps) in
-        [("one tap for each direction", 0..=2), ("several taps", 3..=usize::MAX), ("all", 0..=usize::MAX)]
-    {
-        let chosen = full.iter().zip(&connections).filter(|((key, _), connection)| {
-            let record = connection.record(key, &RULES);
-            taps.contains(&(record.c2s.taps.len().max(1) + record.s2c.taps.len().max(1)))
-        });
-        let chosen: Vec<_> = chosen.map(|((_, sightings), _)| sightings).collect();
-        let packets = chosen.iter().map(|all| all.len() - 1).sum();
-        let items = in_step_order(&chosen);
-        let sightings: Vec<_> = items.iter().map(|(_, _, tap, item)| (*tap, item)).collect();
-        let runs: Vec<_> =
-            items.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).map(|run| (run[0].1, run.len())).collect();
-        time(&format!("a packet, {name}, in {} items", items.len()), packets, || {
-            let open = |all: &&Sightings| Connection::open(all[0].0, &all[0].1, &RULES);
-            let (mut states, mut rest) = (Vec::from_iter(chosen.iter().map(open)), &sightings[..]);
-            for &(flow, len) in &runs {
-                let mut run = rest.split_off(..len).expect("the runs divide the items");
-                while !run.is_empty() {
-                    run = run.get(states[flow].observe_fitting(run, &RULES) + 1..).unwrap_or_default();
-                }
-            }
-            black_box(states);
-        });
-    }
     let count = compact.iter().map(|(_, sightings)| sightings.len()).sum();
     time("HalfOpen::try_observe", count, || {
         compact.iter().for_each(|(_, all)| _ = black_box(half_open(all)))
@@ -98,16 +73,6 @@ fn generate(profile: &Profile) -> Vec<(FlowKey, Sightings)> {
     flows.into_iter().collect()
 }
 
-/// Each flow's items but the first, with their step and flow, in the order in which a node takes them.
-fn in_step_order(flows: &[&Sightings]) -> Vec<(u64, usize, TapId, Segment)> {
-    let mut items = Vec::new();
-    for (flow, all) in flows.iter().enumerate() {
-        items.extend(all[1..].iter().map(|&(tap, item)| (item.time_us / STEP_US, flow, tap, item)));
-    }
-    items.sort_by_key(|&(step, ..)| step);
-    items
-}
-
 fn half_open(sightings: &Sightings) -> Option<HalfOpen> {
     let ((tap, first), rest) = sightings.split_first()?;
     let mut state = HalfOpen::open(*tap, first, &RULES)?;
@@ -117,7 +82,7 @@ fn half_open(sightings: &Sightings) -> Option<HalfOpen> {
 fn connection(sightings: &Sightings) -> Connection {
     let mut state = Connection::open(sightings[0].0, &sightings[0].1, &RULES);
     for (tap, segment) in &sightings[1..] {
-        state.observe_fitting(&[(*tap, segment)], &RULES);
+        state.observe(&mut &[(*tap, segment)][..], Bound::NONE, &RULES);
     }
     state
 }

@@ -178,7 +178,7 @@ mod tests {
         let segment =
             Segment { time_us: NOW_US, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
         let mut connection = Connection::open(0, &Segment { sender: Side::Low, ..segment }, &rules);
-        connection.observe(0, &Segment { sender: Side::High, ..segment }, &rules);
+        connection.observe_by_general_path(0, &Segment { sender: Side::High, ..segment }, &rules);
         let key = [10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1];
         let entry = &Entry { key, sibling_id: 0, reasons: Default::default(), conn: Full::new(connection) };
         let (hash, record, window) = (hasher.hash(&key), &entry.record(&rules), NOW_US..NOW_US + SECOND);

@@ -7,10 +7,10 @@
 mod flood;
 
 use arrayvec::ArrayVec;
-use crosstap_packet::batch::{KeyLanes, KeyPackets, SegmentBatch, TapSegment};
+use crosstap_packet::batch::{KeyPackets, SegmentBatch};
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
-use crosstap_tcp::{Connection, Fit, HalfOpen, Rules, Siblings, Sighting, flood_goes_on};
+use crosstap_tcp::{Bound, Connection, Fit, HalfOpen, Packets, Rules, Siblings, Sighting, flood_goes_on};
 
 use crate::booking::lines::next_line_us;
 use crate::dormant::Recall;
@@ -63,99 +63,69 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Takes the key's packets in one batch.
     #[inline(always)]
     pub fn absorb_packets(&mut self, packets: KeyPackets) {
-        match packets {
-            KeyPackets::Segments(segments) => self.absorb_segments(segments),
-            KeyPackets::Lanes(mut lanes) => self.absorb_merged(&mut lanes),
-        }
-    }
-
-    #[inline(never)]
-    fn absorb_merged(&mut self, lanes: &mut KeyLanes) {
-        let mut chunk = ArrayVec::<_, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
-        lanes.drain(|packet| {
-            if chunk.is_full() {
-                self.absorb_segments(&chunk);
-                chunk.clear();
-            }
-            chunk.push(packet);
-        });
-        self.absorb_segments(&chunk);
-    }
-
-    /// Takes `segments` in time order, and those of equal time in the order given.
-    #[inline(always)]
-    fn absorb_segments(&mut self, segments: &[TapSegment]) {
         let mut sightings = ArrayVec::<Sighting, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
-        sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
-        sightings.sort_by_key(|(_, segment)| segment.time_us);
-        self.absorb(&sightings);
-    }
-
-    /// Takes the key's next segments, in (time, tap, position) order.
-    #[inline(always)]
-    fn absorb(&mut self, sightings: &[Sighting]) {
-        let is_brief = self.slots.is_empty()
-            && self.store.absorb_brief((self.key, self.hash), sightings, self.slots, self.state);
-        if !is_brief {
-            self.absorb_in_tables(sightings);
+        if let KeyPackets::Segments(segments) = packets {
+            sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
+            sightings.sort_by_key(|(_, segment)| segment.time_us);
+        }
+        // A key in lanes is too long to be brief, but may continue a connection that was.
+        if self.slots.is_empty()
+            && self.store.absorb_brief((self.key, self.hash), &sightings, self.slots, self.state)
+        {
+            return;
+        }
+        match packets {
+            KeyPackets::Segments(_) => self.absorb(&mut &sightings[..]),
+            KeyPackets::Lanes(mut lanes) => self.absorb(&mut lanes),
         }
     }
 
-    #[inline]
-    fn absorb_in_tables(&mut self, mut sightings: &[Sighting]) {
-        while let Some(((_, first), (_, last))) = sightings.first().zip(sightings.last()) {
-            let (now_us, line_us) = (first.time_us, next_line_us(first.time_us));
-            let count = match last.time_us < line_us {
-                true => sightings.len(),
-                false => sightings.partition_point(|(_, segment)| segment.time_us < line_us).max(1),
-            };
+    /// Takes `packets` one booking period at a time.
+    #[inline(never)]
+    fn absorb(&mut self, packets: &mut impl Packets) {
+        while let Some(now_us) = packets.next_time_us(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now_us, self.state, self.out));
-            self.absorb_period(&sightings[..count]);
-            sightings = &sightings[count..];
-        }
-    }
-
-    /// As [`absorb`](Self::absorb), for segments between two lines.
-    #[inline]
-    fn absorb_period(&mut self, mut sightings: &[Sighting]) {
-        loop {
-            if let [only] = self.slots[..]
-                && !self.state.early.has_exported(self.last_seen_us(0))
-            {
-                sightings = &sightings[self.extend(only, sightings)..];
-            }
-            sightings = &sightings[self.extend_flood(sightings)..];
-            let Some(((tap, segment), rest)) = sightings.split_first() else { return };
-            sightings = rest;
-            if self.slots.is_empty() {
-                sightings = &rest[self.insert(0, *tap, segment, rest)..];
-            } else if self.is_swamped(segment.time_us) {
-                self.begin_flood(MAX_SIBLINGS - 1, *tap, segment);
-            } else {
-                self.place(*tap, segment, &{ *self.state.time.rules() });
-            }
-            if sightings.is_empty() {
-                return;
+            let period = Bound { last_us: now_us.max(next_line_us(now_us) - 1), ..Bound::NONE };
+            while packets.next_time_us(period).is_some() {
+                self.absorb_some(packets, period);
             }
         }
     }
 
-    /// Gives the leading `sightings` to the key's flood, if it has one. Returns how many that took.
+    /// Takes the packets that need no decision, and the next one.
+    #[inline(always)]
+    fn absorb_some(&mut self, packets: &mut impl Packets, period: Bound) {
+        if let [only] = self.slots[..]
+            && !self.state.early.has_exported(self.last_seen_us(0))
+        {
+            self.extend(only, packets, period);
+        }
+        self.extend_flood(packets, period);
+        let Some((tap, segment)) = packets.pop(period) else { return };
+        if self.slots.is_empty() {
+            self.insert(0, tap, &segment, packets, period);
+        } else if self.is_swamped(segment.time_us) {
+            self.begin_flood(MAX_SIBLINGS - 1, tap, &segment);
+        } else {
+            self.place(tap, &segment, &{ *self.state.time.rules() });
+        }
+    }
+
+    /// Gives the next packets to the key's flood, if it has one.
     #[inline]
-    fn extend_flood(&mut self, sightings: &[Sighting]) -> usize {
-        let Some(now_us) = sightings.first().map(|(_, segment)| segment.time_us) else { return 0 };
+    fn extend_flood(&mut self, packets: &mut impl Packets, period: Bound) {
+        let Some(now_us) = packets.next_time_us(period) else { return };
         let is_running = |&slot: &u32| {
             let connection = (!is_compact(slot)).then(|| &self.store.tables.full.get(slot).conn.connection);
             connection.is_some_and(|it| {
                 it.is_flooded() && flood_goes_on(it.last_seen_us(), now_us, self.state.time.rules())
             })
         };
-        let Some(member) = self.slots.iter().rposition(is_running) else { return 0 };
-        let (rules, mut taken) = (*self.state.time.rules(), 0);
+        let Some(member) = self.slots.iter().rposition(is_running) else { return };
+        let rules = *self.state.time.rules();
         self.begin_piece(member, now_us);
         self.prepare_full(member);
-        self.edit(member, |connection| taken = connection.count_flood(sightings, &rules));
-        taken
+        self.edit(member, |connection| connection.count_flood(packets, period, &rules));
     }
 
     /// Whether connections come so fast that the key is full of ones that have overflowed and are still active.
@@ -187,10 +157,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         (0..self.slots.len()).for_each(|sibling| self.propagate(taint, sibling, now_us));
         self.begin_piece(member, now_us);
         self.prepare_full(member);
-        self.edit(member, |connection| {
-            connection.begin_flood(&rules);
-            connection.observe(tap, segment, &rules);
-        });
+        self.edit(member, |connection| connection.begin_flood(tap, segment, &rules));
     }
 
     #[inline]
@@ -209,31 +176,29 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     /// Feeds a key's only connection for as long as nothing has to be decided. Returns how many it took.
     #[inline]
-    fn extend(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
+    fn extend(&mut self, slot: u32, packets: &mut impl Packets, period: Bound) -> usize {
         let (taken, since_us) = if is_compact(slot) {
             if self.store.tables.compact.get(slot).reasons.counted() != Counted::No {
-                return self.extend_booked(slot, sightings);
+                return self.extend_booked(slot, packets, period);
             }
             let rules = self.state.time.rules();
             self.store.tables.compact.update(slot, |entry| {
                 let mut half_open = entry.conn.0;
-                let refused =
-                    sightings.iter().position(|(tap, segment)| !half_open.try_observe(*tap, segment, rules));
+                let taken =
+                    packets.offer_each(period, |tap, segment| half_open.try_observe(tap, segment, rules));
                 entry.conn = Compact(half_open);
-                (refused.unwrap_or(sightings.len()), entry.conn.exposed_since_us())
+                (taken, entry.conn.exposed_since_us())
             })
         } else {
             let is_new_baseline = self.store.keep_baseline(slot, self.state, self.out);
             let (table, rules) = (&mut self.store.tables.full, self.state.time.rules());
             let room = flood::until_review(table.get(slot).conn.connection.full_sightings());
-            let sightings = &sightings[..sightings.len().min(room)];
-            let (mut taken, since_us) = table.update_same_rank(slot, |conn| {
-                (conn.connection.observe_ordinary(sightings, rules), conn.exposed_since_us)
+            let (taken, since_us) = table.update(slot, |Entry { conn, .. }| {
+                (
+                    conn.connection.observe(packets, Bound { packets: room, ..period }, rules),
+                    conn.exposed_since_us,
+                )
             });
-            if taken < sightings.len() {
-                taken += table
-                    .update(slot, |entry| entry.conn.connection.observe_fitting(&sightings[taken..], rules));
-            }
             if is_new_baseline && taken == 0 {
                 table.update(slot, |entry| entry.conn.set_baseline(None));
             }
@@ -245,20 +210,19 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     /// As [`extend`](Self::extend), for a compact entry that has been booked, and so books each segment.
     #[inline(never)]
-    fn extend_booked(&mut self, slot: u32, sightings: &[Sighting]) -> usize {
+    fn extend_booked(&mut self, slot: u32, packets: &mut impl Packets, period: Bound) -> usize {
         self.store.tables.compact.update(slot, |entry| {
             self.state.marks.note_exposure(entry.conn.exposed_since_us());
-            let takes = |(tap, segment): &&Sighting| {
+            packets.offer_each(period, |tap, segment| {
                 let mut half_open = entry.conn.0;
-                let is_taken = half_open.try_observe(*tap, segment, self.state.time.rules());
+                let is_taken = half_open.try_observe(tap, segment, self.state.time.rules());
                 if is_taken {
                     let before = entry.as_baseline(self.state.time.rules());
                     entry.conn = Compact(half_open);
                     self.state.bookkeeper(self.out).book(entry, Some(&before), segment.time_us + 1);
                 }
                 is_taken
-            };
-            sightings.iter().take_while(takes).count()
+            })
         })
     }
 
@@ -303,7 +267,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         }
         let displaced = (self.slots.len() >= MAX_SIBLINGS).then(|| self.displace(segment));
         let (sibling_id, overflowed) = displaced.unwrap_or_else(|| (self.free_id(), false));
-        self.insert(sibling_id, tap, segment, &[]);
+        self.insert(sibling_id, tap, segment, &mut &[][..], Bound::NONE);
         let new = self.slots.len() - 1;
         if overflowed {
             self.store.mark(self.slots[new], only_reason(PartialReason::Overflow));
@@ -333,10 +297,17 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         in_table!(&self.store.tables, slot, |table| table.get(slot).sibling_id)
     }
 
-    /// Opens a connection with `segment`. Returns how many of the key's `next` sightings it has taken too, so that it
+    /// Opens a connection with `segment`. It takes the key's `next` packets too, so that it
     /// goes straight into the table that it ends up in.
     #[inline]
-    fn insert(&mut self, sibling_id: u8, tap: TapId, segment: &Segment, next: &[Sighting]) -> usize {
+    fn insert(
+        &mut self,
+        sibling_id: u8,
+        tap: TapId,
+        segment: &Segment,
+        next: &mut impl Packets,
+        period: Bound,
+    ) {
         let Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since_us } =
             self.state.dormant.resume(self.key, self.hash, tap, segment, &self.state.time);
         resumed.iter().for_each(|piece| self.state.marks.note_exposure(piece.exposed_since_us));
@@ -351,23 +322,16 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             reasons.insert(only_reason(PartialReason::Overflow));
         }
         marks.note_exposure(segment.time_us);
-        let (key, mut taken) = (*self.key, 0);
-        let next = &next[..next.len().min(flood::until_review(1))];
+        let (key, mut bound) = (*self.key, Bound { packets: flood::until_review(1), ..period });
         let may_be_compact = resumed.is_none() && exposed_since_us.is_none();
         let mut conn = match HalfOpen::open(tap, segment, rules).filter(|_| may_be_compact) {
             Some(mut half_open) => {
-                taken = next
-                    .iter()
-                    .take_while(|(tap, segment)| half_open.try_observe(*tap, segment, rules))
-                    .count();
+                bound.packets -=
+                    next.offer_each(bound, |tap, segment| half_open.try_observe(tap, segment, rules));
                 let mut connection = half_open.promote(rules);
-                match connection.observe_fitting(&next[taken..], rules) {
-                    0 => {
-                        let entry = Entry { key, sibling_id, reasons, conn: Compact(half_open) };
-                        self.slots.push(self.store.insert(self.hash, entry, hasher));
-                        return taken;
-                    }
-                    more => taken += more,
+                if connection.observe(next, bound, rules) == 0 {
+                    let entry = Entry { key, sibling_id, reasons, conn: Compact(half_open) };
+                    return self.slots.push(self.store.insert(self.hash, entry, hasher));
                 }
                 Full::new(connection)
             }
@@ -381,7 +345,6 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             marks.note_exposure(since_us);
         }
         self.slots.push(self.store.insert(self.hash, Entry { key, sibling_id, reasons, conn }, hasher));
-        taken
     }
 
     /// Makes room on a full key by closing the longest silent connection early. Its record is partial unless
@@ -569,7 +532,7 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
         self.open_beside(tap, segment)
     }
 
-    fn observe(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules) {
+    fn admit(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment) -> bool {
         if self.slots.len() > 1 {
             self.spread_taint(member, is_contested, tap, segment);
         }
@@ -578,12 +541,14 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
             && flood::until_review(self.store.tables.full.get(slot).conn.connection.full_sightings()) == 0
             && self.fails_review(member, segment.time_us)
         {
-            return self.begin_flood(member, tap, segment);
+            self.begin_flood(member, tap, segment);
+            return false;
         }
         self.begin_piece(member, segment.time_us);
-        if !is_compact(slot) || self.extend(self.slots[member], &[(tap, segment)]) == 0 {
+        let is_taken = is_compact(slot) && self.extend(slot, &mut &[(tap, segment)][..], Bound::NONE) > 0;
+        if !is_taken {
             self.prepare_full(member);
-            self.edit(member, |connection| connection.observe(tap, segment, rules));
         }
+        !is_taken
     }
 }

@@ -10,7 +10,7 @@ use crate::{Flags, Marks, Segment, Side};
 /// The slots in a vector.
 pub const WIDTH: usize = 16;
 pub const SLOTS: usize = 1 << 14;
-/// No lane starts earlier. A reader must not write to the slots before it.
+/// No lane starts earlier. A reader must not write to the slots before it, which stand for lanes without packets.
 pub const FIRST_SLOT: usize = 2 * WIDTH;
 /// The [`Column::Order`] of the slot after a lane.
 pub const NEVER: u32 = u32::MAX;
@@ -63,7 +63,9 @@ pub struct Columns([[u32; ROOM]; COLUMNS]);
 
 impl Default for Box<Columns> {
     fn default() -> Box<Columns> {
-        bytemuck::zeroed_box()
+        let mut columns: Box<Columns> = bytemuck::zeroed_box();
+        columns.0[Column::Order as usize][..FIRST_SLOT].fill(NEVER);
+        columns
     }
 }
 
@@ -78,6 +80,11 @@ impl Columns {
     #[inline(always)]
     pub fn set(&mut self, column: Column, slot: usize, value: u32) {
         self.0[column as usize][slot % SLOTS] = value;
+    }
+
+    #[inline(always)]
+    pub fn column(&self, column: Column) -> &[u32] {
+        &self.0[column as usize]
     }
 
     /// All of the columns, indexed by [`Column`], for a reader that writes several at once.

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use fearless_simd::Level;
+
 use super::{Column, Columns, NEVER, SLOTS, TapSegment};
 use crate::{Side, TapId};
 
@@ -65,29 +67,66 @@ pub struct KeyLanes<'a> {
     pub lanes: &'a mut [Lane],
     /// What [`Column::Time`] counts from.
     pub base_us: u64,
+    /// The instructions to analyse them with. Every level gives the same result.
+    pub level: Level,
+    left: usize,
+    next_lane: usize,
+    /// The [`Column::Time`] of the last packet.
+    last_time: u32,
+    /// Of a key with many lanes, each packet's lane in the low half, from the last packet to the first.
+    turns: &'a [u64],
 }
 
 impl<'a> KeyLanes<'a> {
     #[inline(always)]
-    pub(super) fn new(columns: &'a mut Columns, lanes: &'a mut [Lane], base_us: u64) -> KeyLanes<'a> {
-        KeyLanes { columns, lanes, base_us }
+    pub(super) fn new(
+        columns: &'a mut Columns,
+        lanes: &'a mut [Lane],
+        base_us: u64,
+        turns: &'a mut Vec<u64>,
+    ) -> KeyLanes<'a> {
+        let (mut left, mut last_time) = (0, 0);
+        for lane in lanes.iter().filter(|lane| !lane.is_empty()) {
+            (left, last_time) = (left + lane.len(), columns.get(Column::Time, lane.end() - 1).max(last_time));
+        }
+        turns.clear();
+        if lanes.len() > MOST_SEARCHED_LANES {
+            list_turns(columns, lanes, turns);
+        }
+        let mut key =
+            KeyLanes { columns, lanes, base_us, level: Level::new(), left, next_lane: 0, last_time, turns };
+        key.find_next_lane();
+        key
     }
 
     /// How many packets have yet to be taken.
     #[inline(always)]
     pub fn left(&self) -> usize {
-        self.lanes.iter().map(Lane::len).sum()
+        self.left
+    }
+
+    /// Says that its lanes were advanced past its next `packets`.
+    #[inline(always)]
+    pub fn note_taken(&mut self, packets: usize) {
+        self.left -= packets;
+        self.find_next_lane();
     }
 
     /// The position of the lane that has the next packet in (time, tap, position) order.
     #[inline(always)]
     pub fn next_lane(&self) -> Option<usize> {
-        let (mut least, mut found) = (NEVER, 0);
-        for (at, lane) in self.lanes.iter().enumerate() {
-            let order = self.columns.get(Column::Order, lane.start());
-            (least, found) = std::hint::select_unpredictable(order < least, (order, at), (least, found));
+        (self.left > 0).then_some(self.next_lane)
+    }
+
+    #[inline(always)]
+    fn find_next_lane(&mut self) {
+        let mut turn = self.turns.get(self.left.wrapping_sub(1)).copied().unwrap_or(u64::MAX);
+        if self.turns.is_empty() {
+            for (lane, at) in self.lanes.iter().zip(0..) {
+                turn = turn.min(u64::from(self.columns.get(Column::Order, lane.start())) << 32 | at);
+            }
         }
-        (least != NEVER).then_some(found)
+        self.next_lane = turn as u32 as usize;
     }
 
     /// The next packet of a lane that has one.
@@ -100,37 +139,34 @@ impl<'a> KeyLanes<'a> {
     #[inline(always)]
     pub fn drop_front(&mut self, lane: usize) {
         self.lanes[lane].start += 1;
+        self.note_taken(1);
     }
 
+    /// The [`Column::Order`] of the first packet at or after `time_us`, or else [`NEVER`].
     #[inline(always)]
-    pub fn pop(&mut self) -> Option<TapSegment> {
-        let lane = self.next_lane()?;
-        let packet = self.front(lane);
-        self.drop_front(lane);
-        Some(packet)
-    }
-
-    /// Takes all that is left, and shows it to `take` in (time, tap, position) order.
-    #[inline(always)]
-    pub fn drain(&mut self, mut take: impl FnMut(TapSegment)) {
-        if self.lanes.len() > MOST_SEARCHED_LANES {
-            return self.drain_by_sorting(&mut take);
-        }
-        while let Some(packet) = self.pop() {
-            take(packet);
+    pub fn order_at(&self, time_us: u64) -> u32 {
+        match time_us.saturating_sub(self.base_us) {
+            time if time > self.last_time.into() => NEVER,
+            time => self.search_order(time as u32),
         }
     }
 
-    #[cold]
-    fn drain_by_sorting(&mut self, take: &mut dyn FnMut(TapSegment)) {
-        let mut all = Vec::new();
-        for (at, lane) in self.lanes.iter().enumerate() {
-            all.extend((lane.start()..lane.end()).map(|slot| (self.columns.get(Column::Order, slot), at)));
-        }
-        all.sort_unstable();
-        for (_, lane) in all {
-            take(self.front(lane));
-            self.drop_front(lane);
-        }
+    #[inline(never)]
+    fn search_order(&self, time: u32) -> u32 {
+        let first = |lane: &Lane| {
+            let times = &self.columns.column(Column::Time)[lane.start()..lane.end()];
+            self.columns.get(Column::Order, lane.start() + times.partition_point(|&own| own < time))
+        };
+        self.lanes.iter().map(first).min().unwrap_or(NEVER)
     }
+}
+
+#[cold]
+fn list_turns(columns: &Columns, lanes: &[Lane], turns: &mut Vec<u64>) {
+    for (lane, at) in lanes.iter().zip(0..) {
+        turns.extend(
+            (lane.start()..lane.end()).map(|slot| u64::from(columns.get(Column::Order, slot)) << 32 | at),
+        );
+    }
+    turns.sort_unstable_by_key(|&turn| std::cmp::Reverse(turn));
 }

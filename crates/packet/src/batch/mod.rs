@@ -33,7 +33,7 @@ pub struct SegmentBatch {
     segments: Vec<TapSegment>,
     /// The slots after [`FIRST_SLOT`] that [`push_runs`](Self::push_runs) has used.
     used_slots: usize,
-    /// Working memory for [`rank`](Self::rank).
+    /// Working memory for putting a key's packets in order.
     sort_keys: [Vec<u64>; 2],
 }
 
@@ -127,7 +127,15 @@ impl SegmentBatch {
             0 => (key, KeyPackets::Segments(&self.segments[first..][..packets])),
             lanes => {
                 let lanes = &mut self.lanes[first..][..lanes];
-                (key, KeyPackets::Lanes(KeyLanes::new(&mut self.columns, lanes, self.base_us)))
+                (
+                    key,
+                    KeyPackets::Lanes(KeyLanes::new(
+                        &mut self.columns,
+                        lanes,
+                        self.base_us,
+                        &mut self.sort_keys[0],
+                    )),
+                )
             }
         }
     }

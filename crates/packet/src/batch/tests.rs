@@ -37,7 +37,12 @@ fn drain(batch: &mut SegmentBatch, segments: &mut Vec<TapSegment>) {
             segments.extend(own);
             segments.sort_by_key(|(_, segment)| segment.time_us);
         }
-        KeyPackets::Lanes(mut lanes) => lanes.drain(|packet| segments.push(packet)),
+        KeyPackets::Lanes(mut lanes) => {
+            while let Some(lane) = lanes.next_lane() {
+                segments.push(lanes.front(lane));
+                lanes.drop_front(lane);
+            }
+        }
     }
 }
 

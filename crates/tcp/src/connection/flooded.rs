@@ -6,7 +6,7 @@ use crosstap_record::{Direction, Path, Record, Taps};
 
 use super::{Connection, FullState, SeenFlags, State};
 use crate::stored::{Reader, Stored};
-use crate::{Rules, Sighting};
+use crate::{Bound, Packets, Rules};
 
 /// A flood is over after a pause of this length.
 const FLOOD_PAUSE_US: u64 = 250_000;
@@ -20,15 +20,15 @@ pub(super) struct Flooded {
 }
 
 impl Connection {
-    /// From now on it only counts, and has the reason `overflow`.
-    pub fn begin_flood(&mut self, rules: &Rules) {
-        if self.is_flooded() {
-            return;
+    /// From this segment on it only counts, and has the reason `overflow`.
+    pub fn begin_flood(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if !self.is_flooded() {
+            let mut full = self.read(rules, FullState::clone);
+            full.halves.iter_mut().for_each(|sender| sender.seen.insert(SeenFlags::OVERFLOW));
+            let taps = full.halves.each_ref().map(|sender| sender.taps().to_vec());
+            self.0 = State::Flooded(Box::new(Flooded { full, taps }));
         }
-        let mut full = self.read(rules, FullState::clone);
-        full.halves.iter_mut().for_each(|sender| sender.seen.insert(SeenFlags::OVERFLOW));
-        let taps = full.halves.each_ref().map(|sender| sender.taps().to_vec());
-        self.0 = State::Flooded(Box::new(Flooded { full, taps }));
+        self.take(tap, segment, rules);
     }
 
     #[inline]
@@ -36,17 +36,16 @@ impl Connection {
         matches!(self.0, State::Flooded(_))
     }
 
-    /// Counts `sightings` up to the flood's end, and returns how many that were. Only a flooded connection takes any.
-    pub fn count_flood(&mut self, sightings: &[Sighting], rules: &Rules) -> usize {
-        let State::Flooded(flooded) = &mut self.0 else { return 0 };
-        let takes = |&&(tap, segment): &&Sighting| {
+    /// Counts `packets` within `bound`, up to the flood's end. Only a flooded connection takes any.
+    pub fn count_flood(&mut self, packets: &mut impl Packets, bound: Bound, rules: &Rules) {
+        let State::Flooded(flooded) = &mut self.0 else { return };
+        packets.offer_each(bound, |tap, segment| {
             let goes_on = flood_goes_on(flooded.full.last_us, segment.time_us, rules);
             if goes_on {
                 flooded.count(tap, segment);
             }
             goes_on
-        };
-        sightings.iter().take_while(takes).count()
+        });
     }
 }
 

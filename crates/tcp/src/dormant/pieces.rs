@@ -76,8 +76,4 @@ impl Siblings for Pieces {
         self.all.push((resumed.unwrap_or_else(|| open(tap, segment, rules)), false));
         self.all.len() - 1
     }
-
-    fn observe(&mut self, member: usize, _is_contested: bool, tap: TapId, segment: &Segment, rules: &Rules) {
-        self.all[member].0.observe(tap, segment, rules);
-    }
 }

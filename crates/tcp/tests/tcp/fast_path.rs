@@ -2,13 +2,13 @@
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
-use crosstap_tcp::{Connection, Rules, Siblings};
+use crosstap_tcp::{Bound, Connection, Rules, Siblings};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::random::{self, seeds};
 use crate::script::*;
 
-/// Returns how many sightings the fast path took.
+/// Returns how many sightings fitted.
 fn compare_paths(mut sightings: Vec<Sighting>, seed: u64) -> usize {
     sightings.sort_by_key(|sighting| sighting.segment.time_us);
     let Some((first, rest)) = sightings.split_first() else { return 0 };
@@ -18,10 +18,9 @@ fn compare_paths(mut sightings: Vec<Sighting>, seed: u64) -> usize {
         let fits = general.fit(*tap, segment, &RULES).is_some();
         if fits {
             general.observe_by_general_path(*tap, segment, &RULES);
+            taken += 1;
         }
-        let at_once = fast.observe_ordinary(&[(*tap, segment)], &RULES) == 1;
-        taken += usize::from(at_once);
-        assert_eq!(at_once || fast.observe_fitting(&[(*tap, segment)], &RULES) == 1, fits, "seed {seed}");
+        assert_eq!(fast.observe(&mut &[(*tap, segment)][..], Bound::NONE, &RULES) == 1, fits, "seed {seed}");
         assert_eq!(fast, general, "seed {seed}, tap {tap}, {segment:?}");
     }
     taken
@@ -29,7 +28,7 @@ fn compare_paths(mut sightings: Vec<Sighting>, seed: u64) -> usize {
 
 /// What two endpoints send: data in both directions, acknowledgements that lag, retransmissions of anything,
 /// keep-alives and pauses, with or without a handshake, IP IDs and timestamps.
-fn conversation(rng: &mut StdRng) -> Vec<Sighting> {
+pub fn conversation(rng: &mut StdRng) -> Vec<Sighting> {
     let mut sent = if rng.random_bool(0.8) { handshake() } else { Vec::new() };
     let (has_ids, has_stamps, upload_share) = (rng.random(), rng.random(), rng.random_range(0.0..1.0));
     let size = *[1, 100, 1_448, 30_000].choose(rng).unwrap();
@@ -92,7 +91,7 @@ fn exchange(rng: &mut StdRng) -> Vec<Sighting> {
 
 /// One direction's packets as its taps show them: in series or sprayed, with their own clocks, missing some,
 /// delaying some and repeating some, and with taps that come and go.
-fn capture(sent: &[Sighting], side: Side, rng: &mut StdRng) -> Vec<Sighting> {
+pub fn capture(sent: &[Sighting], side: Side, rng: &mut StdRng) -> Vec<Sighting> {
     let packets: Vec<_> = sent.iter().filter(|sighting| sighting.segment.sender == side).collect();
     let (taps, is_sprayed): (TapId, _) = (rng.random_range(1..=4), rng.random_bool(0.2));
     let routes: Vec<_> = packets.iter().map(|_| rng.random_range(0..taps)).collect();
@@ -127,7 +126,7 @@ fn both_paths_agree_on_lossy_traffic_at_many_taps() {
         all += sightings.len();
         taken += compare_paths(sightings, seed);
     }
-    assert!(taken * 10 > all, "the fast path took only {taken} of {all}");
+    assert!(taken * 10 > all, "only {taken} of {all} fitted");
 }
 
 #[test]
@@ -202,7 +201,7 @@ fn both_paths_agree_on_nonsense() {
     // Most of this looks sprayed or mirrored, which only the general path takes. So each seed has two sequences.
     let compare = |(seed, mut rng)| [(); 2].map(|()| compare_paths(random::sightings(&mut rng), seed));
     let taken: usize = seeds().flat_map(compare).sum();
-    assert!(taken > 1_000, "the fast path took only {taken}");
+    assert!(taken > 1_000, "only {taken} fitted");
 }
 
 /// In the first seed a trailing tap's copy acknowledges a segment that waits to be confirmed as a jump. In the second,

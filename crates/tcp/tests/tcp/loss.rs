@@ -242,7 +242,7 @@ fn a_little_loss_leaves_nothing_on_the_heap() {
     let sightings = after_handshake(rest);
     let mut connection = Connection::open(A, &sightings[0].segment, &RULES);
     let heap = sightings[1..].iter().map(|sighting| {
-        connection.observe(sighting.tap, &sighting.segment, &RULES);
+        connection.observe_by_general_path(sighting.tap, &sighting.segment, &RULES);
         connection.heap_bytes() > 0
     });
     assert_eq!(heap.collect::<Vec<_>>(), [false, false, false, true, false, true, true, true, true, false]);
@@ -255,7 +255,7 @@ fn unreported_retransmissions_take_a_few_bytes_each() {
     let sightings = after_handshake(sent.chain(again));
     let mut connection = Connection::open(A, &sightings[0].segment, &RULES);
     for sighting in &sightings[1..] {
-        connection.observe(sighting.tap, &sighting.segment, &RULES);
+        connection.observe_by_general_path(sighting.tap, &sighting.segment, &RULES);
     }
     assert_eq!(connection.record(&KEY, &RULES).c2s.retransmissions, Some(10));
     assert!(connection.heap_bytes() <= 100, "{}", connection.heap_bytes());

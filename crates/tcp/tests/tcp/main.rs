@@ -18,6 +18,7 @@ mod resuming;
 mod reuse;
 mod routes;
 mod script;
+mod spans;
 mod taps;
 mod timing;
 mod transfer;

@@ -21,7 +21,7 @@ fn sightings() -> Vec<Sighting> {
 fn a_state_of_0_3_0_is_read_whole_and_goes_on() {
     let sent = sightings();
     let mut own = Connection::open(sent[0].tap, &sent[0].segment, &RULES);
-    sent[1..].iter().for_each(|next| own.observe(next.tap, &next.segment, &RULES));
+    sent[1..].iter().for_each(|next| own.observe_by_general_path(next.tap, &next.segment, &RULES));
     let mut read = Connection::decode(&mut &*STATE, 3).unwrap();
     let mut written = Vec::new();
     read.encode(&mut written);
@@ -30,7 +30,9 @@ fn a_state_of_0_3_0_is_read_whole_and_goes_on() {
     let merged = client(500.0, "A", 1_400, 5_000, 3_000);
     let report = server(810.0, "A", 5_000, 4_400, 0).sacking(1_400, 4_400, Marks::DSACK);
     for next in [ack(320.0, 4), merged, merged.later(300.0), report] {
-        [&mut own, &mut read].into_iter().for_each(|state| state.observe(next.tap, &next.segment, &RULES));
+        [&mut own, &mut read]
+            .into_iter()
+            .for_each(|state| state.observe_by_general_path(next.tap, &next.segment, &RULES));
     }
     let record = read.record(&KEY, &RULES);
     assert_eq!(record, own.record(&KEY, &RULES));

@@ -130,7 +130,7 @@ fn the_answer_to_a_keep_alive_does_not_time_the_data_before_it() {
         let mut connection = Connection::open(A, &sightings[0].segment, &rules);
         sightings[1..]
             .iter()
-            .for_each(|sighting| connection.observe(sighting.tap, &sighting.segment, &rules));
+            .for_each(|sighting| connection.observe_by_general_path(sighting.tap, &sighting.segment, &rules));
         let record = connection.record(&KEY, &rules);
         assert_eq!((rtts(&record), record.server_rtt_us), (ONLY_HANDSHAKE, Some(10_000)));
     }

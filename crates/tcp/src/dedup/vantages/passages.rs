@@ -102,7 +102,12 @@ impl Vantages {
     pub fn count_segment(&mut self, segment: &Segment) {
         // Lost SYNs are booked on no link.
         let is_segment = segment.span() > 0 && !segment.flags.any(Flags::SYN);
-        self.segments = self.segments.saturating_add(is_segment.into());
+        self.count_segments(is_segment.into());
+    }
+
+    #[inline(always)]
+    pub(super) fn count_segments(&mut self, count: u32) {
+        self.segments = self.segments.saturating_add(count);
     }
 
     fn passages(&self, hops: &[Hop], moment: &Moment, direction: BookedDirection) -> Passages {

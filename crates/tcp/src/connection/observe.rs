@@ -1,0 +1,106 @@
+//! Sends each packet the cheapest way that is exact: in a span, by the fast path, or by the general path.
+
+use crosstap_packet::{Flags, Segment, TapId};
+
+use super::{Connection, State};
+use crate::middlebox::Intercepted;
+use crate::{Bound, Packets, Rules};
+
+/// A shorter span costs more than its packets would one by one.
+const SHORTEST_SPAN: usize = 6;
+
+impl Connection {
+    /// Takes `packets` within `bound`, up to the first that has no [`Connection::fit`]. Returns how many it took.
+    #[inline]
+    pub fn observe(&mut self, packets: &mut impl Packets, bound: Bound, rules: &Rules) -> usize {
+        // A span is tried after so many plain packets in a row. That number doubles while spans turn out short.
+        let (mut taken, mut plain, mut needed) = (0, 0usize, 0);
+        loop {
+            if plain >= needed
+                && packets.left() >= SHORTEST_SPAN
+                && let State::Full(full) = &mut self.0
+            {
+                let rest = Bound { packets: bound.packets - taken, ..bound };
+                let span = packets.offer_lanes(|lanes| full.observe_span(lanes, rest, rules));
+                needed = if span < SHORTEST_SPAN / 2 { (2 * needed).max(1) } else { 1 };
+                (taken, plain) = (taken + span, 0);
+            }
+            let is_taken = taken < bound.packets
+                && packets.offer(|tap, segment| {
+                    if !bound.is_timely(segment) || rules.has_expired(self.last_seen_us(), segment.time_us) {
+                        return false;
+                    }
+                    let is_plain = match &mut self.0 {
+                        State::Full(full) => full.fast_path(tap, segment, rules),
+                        _ => false,
+                    };
+                    plain = if is_plain { plain + 1 } else { 0 };
+                    is_plain || self.take_if_fitting(tap, segment, rules)
+                });
+            if !is_taken {
+                return taken;
+            }
+            taken += 1;
+        }
+    }
+
+    #[inline(never)]
+    fn take_if_fitting(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        let State::Full(full) = &mut self.0 else {
+            return self.fit(tap, segment, rules).map(|_| self.take(tap, segment, rules)).is_some();
+        };
+        if full.observe_milestone(tap, segment, rules) {
+            return true;
+        }
+        if full.fits_plainly(segment) {
+            full.observe_general(tap, segment, rules);
+            return true;
+        }
+        self.fit(tap, segment, rules).map(|_| self.observe_by_general_path(tap, segment, rules)).is_some()
+    }
+
+    /// Takes a segment that is known to be its own.
+    #[inline]
+    pub(crate) fn take(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if let State::Opening(half_open) = &self.0
+            && !segment.flags.any(Flags::SYN | Flags::RST)
+        {
+            self.0 = State::Full(half_open.expand(rules));
+        }
+        if let State::Full(full) = &mut self.0
+            && (full.fast_path(tap, segment, rules) || full.observe_milestone(tap, segment, rules))
+        {
+            return;
+        }
+        self.observe_by_general_path(tap, segment, rules);
+    }
+
+    /// Takes a segment that is known to be its own, without any short cut. It is public only so that tests can hold
+    /// [`Connection::observe`] against it.
+    #[doc(hidden)]
+    #[inline(never)]
+    pub fn observe_by_general_path(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        if let State::Opening(half_open) = &mut self.0 {
+            if half_open.try_observe(tap, segment, rules) {
+                return;
+            }
+            self.0 = State::Full(half_open.expand(rules));
+        }
+        if let State::Full(full) = &mut self.0 {
+            if !full.shows_middlebox(tap, segment, rules) {
+                full.mark_if_ambiguous(tap, segment);
+                full.note_echo(segment);
+                return full.observe_general(tap, segment, rules);
+            }
+            self.0 = State::Intercepted(Box::new(Intercepted::new(std::mem::take(full))));
+        }
+        if let State::Intercepted(intercepted) = &mut self.0 {
+            intercepted.observe(tap, segment, rules);
+            if intercepted.is_settled() {
+                self.0 = State::Full(std::mem::take(&mut intercepted.full));
+            }
+        } else if let State::Flooded(flooded) = &mut self.0 {
+            flooded.count(tap, segment);
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! The two forms in which a connection is given its packets.
+
+use crosstap_packet::batch::KeyLanes;
+use crosstap_packet::{Segment, TapId};
+
+use crate::Sighting;
+
+/// One key's packets, which are taken from the front in (time, tap, position) order.
+pub trait Packets {
+    fn left(&self) -> usize;
+
+    /// `None` if no packet is left within `bound`'s time.
+    fn next_time_us(&self, bound: Bound) -> Option<u64>;
+
+    /// Shows `take` the next packet, if there is one, and drops it if that returns true.
+    fn offer(&mut self, take: impl FnOnce(TapId, &Segment) -> bool) -> bool;
+
+    /// Lets `take` take several packets at once if they lie in lanes, and returns what it returns.
+    #[inline(always)]
+    fn offer_lanes(&mut self, _take: impl FnOnce(&mut KeyLanes) -> usize) -> usize {
+        0
+    }
+
+    #[inline(always)]
+    fn pop(&mut self, bound: Bound) -> Option<(TapId, Segment)> {
+        let mut next = None;
+        self.offer(|tap, segment| bound.is_timely(segment) && next.replace((tap, *segment)).is_none());
+        next
+    }
+
+    /// Offers the packets within `bound` until one is refused. Returns how many were taken.
+    #[inline(always)]
+    fn offer_each(&mut self, bound: Bound, mut take: impl FnMut(TapId, &Segment) -> bool) -> usize {
+        let mut taken = 0;
+        while taken < bound.packets
+            && self.offer(|tap, segment| bound.is_timely(segment) && take(tap, segment))
+        {
+            taken += 1;
+        }
+        taken
+    }
+}
+
+/// How far one call may go in its [`Packets`].
+#[derive(Clone, Copy, Debug)]
+pub struct Bound {
+    /// The latest time that it takes.
+    pub last_us: u64,
+    pub packets: usize,
+}
+
+impl Bound {
+    pub const NONE: Bound = Bound { last_us: u64::MAX, packets: usize::MAX };
+
+    #[inline(always)]
+    pub fn is_timely(self, segment: &Segment) -> bool {
+        segment.time_us <= self.last_us
+    }
+}
+
+impl Packets for &[Sighting<'_>] {
+    #[inline(always)]
+    fn left(&self) -> usize {
+        self.len()
+    }
+
+    #[inline(always)]
+    fn next_time_us(&self, bound: Bound) -> Option<u64> {
+        self.first().map(|(_, segment)| segment.time_us).filter(|&time_us| time_us <= bound.last_us)
+    }
+
+    #[inline(always)]
+    fn offer(&mut self, take: impl FnOnce(TapId, &Segment) -> bool) -> bool {
+        let is_taken = self.first().is_some_and(|&(tap, segment)| take(tap, segment));
+        if is_taken {
+            *self = &self[1..];
+        }
+        is_taken
+    }
+}
+
+impl Packets for KeyLanes<'_> {
+    #[inline(always)]
+    fn left(&self) -> usize {
+        KeyLanes::left(self)
+    }
+
+    #[inline(always)]
+    fn next_time_us(&self, bound: Bound) -> Option<u64> {
+        self.next_lane().map(|lane| self.front(lane).1.time_us).filter(|&time_us| time_us <= bound.last_us)
+    }
+
+    #[inline(always)]
+    fn offer(&mut self, take: impl FnOnce(TapId, &Segment) -> bool) -> bool {
+        let Some(lane) = self.next_lane() else { return false };
+        let (tap, segment) = self.front(lane);
+        let is_taken = take(tap, &segment);
+        if is_taken {
+            self.drop_front(lane);
+        }
+        is_taken
+    }
+
+    #[inline(always)]
+    fn offer_lanes(&mut self, take: impl FnOnce(&mut KeyLanes) -> usize) -> usize {
+        take(self)
+    }
+}

@@ -1,0 +1,286 @@
+//! Spans must leave exactly the state that the general path would, with any vector instructions.
+
+use std::collections::BTreeMap;
+
+use crosstap_capture::CaptureFile;
+use crosstap_packet::batch::{KeyLanes, KeyPackets, SegmentBatch};
+use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parser, Segment, Side, TapId, vector_levels};
+use crosstap_tcp::{Bound, Connection, Packets, Rules};
+use crosstap_traffic::{Block, Profile, Traffic};
+use rand::prelude::*;
+
+use crate::fast_path::{capture, conversation};
+use crate::random::{self, seeds};
+use crate::script::*;
+
+/// Holds the two paths against each other, and counts what spans took.
+#[derive(Default)]
+struct Comparison {
+    batch: SegmentBatch,
+    packets: usize,
+    in_spans: usize,
+}
+
+struct Counting<'a>(KeyLanes<'a>, &'a mut usize);
+
+impl Packets for Counting<'_> {
+    fn left(&self) -> usize {
+        self.0.left()
+    }
+
+    fn next_time_us(&self, bound: Bound) -> Option<u64> {
+        self.0.next_time_us(bound)
+    }
+
+    fn offer(&mut self, take: impl FnOnce(TapId, &Segment) -> bool) -> bool {
+        self.0.offer(take)
+    }
+
+    fn offer_lanes(&mut self, take: impl FnOnce(&mut KeyLanes) -> usize) -> usize {
+        let taken = take(&mut self.0);
+        *self.1 += taken;
+        taken
+    }
+}
+
+impl Comparison {
+    /// Cuts one key's `sightings` into batches and calls at random, and compares the whole state after each call.
+    fn run(&mut self, mut sightings: Vec<Sighting>, rules: &Rules, rng: &mut StdRng, name: &str) {
+        sightings.sort_by_key(|sighting| (sighting.segment.time_us, sighting.tap));
+        let Some((first, mut rest)) = sightings.split_first() else { return };
+        let mut general = Connection::open(first.tap, &first.segment, rules);
+        let mut spanned = general.clone();
+        self.packets += rest.len();
+        while !rest.is_empty() {
+            let mut lanes = lanes_of(&mut self.batch, &rest[..rest.len().min(rng.random_range(1..2_000))]);
+            lanes.level = *vector_levels().choose(rng).unwrap();
+            let packets = &mut Counting(lanes, &mut self.in_spans);
+            while packets.left() > 0 {
+                let longest = *[20, 100, 2_000].choose(rng).unwrap();
+                let count = packets.left().min(rng.random_range(1..longest));
+                let bound = match rng.random() {
+                    true => Bound { packets: count, ..Bound::NONE },
+                    false => Bound { last_us: rest[count - 1].segment.time_us, ..Bound::NONE },
+                };
+                let offered = rest[..packets.left()].partition_point(|next| bound.is_timely(&next.segment));
+                let offered = &rest[..offered.min(bound.packets)];
+                let fitting = offered.iter().take_while(|Sighting { tap, segment }| {
+                    let fit = general.fit(*tap, segment, rules);
+                    fit.map(|_| general.observe_by_general_path(*tap, segment, rules)).is_some()
+                });
+                let (expected, taken) = (fitting.count(), spanned.observe(packets, bound, rules));
+                assert_eq!((taken, &spanned), (expected, &general), "{name}, from {:?}", rest[0].segment);
+                rest = &rest[taken..];
+                if taken < offered.len() {
+                    let (tap, segment) = packets.pop(Bound::NONE).unwrap();
+                    assert_eq!((tap, segment), (rest[0].tap, rest[0].segment), "{name}");
+                    rest = &rest[1..];
+                    if segment.flags == Flags::SYN || rng.random_bool(0.1) {
+                        general = Connection::open(tap, &segment, rules);
+                        spanned = general.clone();
+                    }
+                }
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_share(&self, least_percent: usize) {
+        let Comparison { packets, in_spans, .. } = self;
+        assert!(100 * in_spans > least_percent * packets, "spans took only {in_spans} of {packets}");
+    }
+}
+
+/// Gives a connection those of `sightings` that fit it. They are in time order.
+pub fn observe_in_lanes(connection: &mut Connection, sightings: &[Sighting], batch: &mut SegmentBatch) {
+    if !sightings.is_empty() {
+        let lanes = &mut lanes_of(batch, sightings);
+        while lanes.left() > 0 {
+            connection.observe(lanes, Bound::NONE, &RULES);
+            lanes.pop(Bound::NONE);
+        }
+    }
+}
+
+fn lanes_of<'a>(batch: &'a mut SegmentBatch, sightings: &[Sighting]) -> KeyLanes<'a> {
+    let mut by_tap = BTreeMap::<TapId, Vec<Segment>>::new();
+    sightings.iter().for_each(|sighting| by_tap.entry(sighting.tap).or_default().push(sighting.segment));
+    batch.clear(sightings[0].segment.time_us);
+    let mut runs = Vec::from_iter(by_tap.iter().map(|(tap, segments)| (*tap, &segments[..])));
+    assert!(batch.push_runs_as_lanes(&KEY, &mut runs));
+    let KeyPackets::Lanes(lanes) = batch.packets(0).1 else { panic!("it has lanes") };
+    lanes
+}
+
+/// Drops, doubles or changes a `share` of the sightings.
+fn damage(sightings: &mut Vec<Sighting>, share: f64, rng: &mut StdRng) {
+    for _ in 0..(sightings.len() as f64 * share + rng.random::<f64>()) as usize {
+        let at = rng.random_range(0..sightings.len());
+        let (segment, bit) = (&mut sightings[at].segment, rng.random_range(0..32));
+        match rng.random_range(0..12) {
+            0 => _ = sightings.remove(at),
+            1 => sightings.push(sightings[at]),
+            2 => segment.seq ^= 1 << bit,
+            3 => segment.ack ^= 1 << bit,
+            4 => segment.ts_val ^= 1 << bit,
+            5 => segment.ts_ecr ^= 1 << bit,
+            6 => segment.len ^= 1 << (bit % 20),
+            7 => segment.ip_id ^= 1 << (bit % 16),
+            8 => segment.flags.0 ^= 1 << (bit % 8),
+            9 => segment.marks.0 ^= 1 << (bit % 5),
+            10 => segment.ttl ^= 1 << (bit % 8),
+            _ => segment.window = 0,
+        }
+    }
+}
+
+/// A long transfer, either way or both, with little loss. Its numbers and times pass the points where they wrap.
+fn transfer(rng: &mut StdRng) -> Vec<Sighting> {
+    let mut sent = if rng.random_bool(0.7) { handshake() } else { Vec::new() };
+    let (id_step, has_stamps) = (*[0, 1, 1, 9_000].choose(rng).unwrap(), rng.random_bool(0.7));
+    let data_shares = *[[1.0, 0.0], [0.0, 1.0], [0.02, 0.95], [0.5, 0.5]].choose(rng).unwrap();
+    let size = *[100, 1_448, 1_448, 60_000].choose(rng).unwrap();
+    let pauses_ms = *[[0.0, 0.001, 0.01], [0.01, 0.4, 3.0], [0.4, 3.0, 60.0]].choose(rng).unwrap();
+    let (mut ms, mut ids, mut heard) = (50.0, [7u16, 65_500], [0; 2]);
+    // The end and the timestamp of all that each side has sent.
+    let mut history = [vec![(1_000u32, 0)], vec![(5_000, 0)]];
+    for _ in 0..rng.random_range(50..400) {
+        ms += if rng.random_bool(0.005) { 700.0 } else { *pauses_ms.choose(rng).unwrap() };
+        let from = usize::from(rng.random_bool(0.5));
+        heard[from] = (heard[from] + rng.random_range(0..3)).min(history[1 - from].len() - 1);
+        let ((next, _), (ack, echo)) = (*history[from].last().unwrap(), history[1 - from][heard[from]]);
+        let len = size * u32::from(rng.random_bool(data_shares[from]));
+        let seq = if rng.random_bool(0.01) { history[from].choose(rng).unwrap().0 } else { next };
+        history[from].push((next.max(seq + len), ms as u32));
+        ids[from] = ids[from].wrapping_add(if rng.random_bool(0.3) { id_step } else { 1 });
+        let mut sighting = [client, server][from](ms, "A", seq, ack, len).id(ids[from] * id_step.min(1));
+        if has_stamps {
+            sighting = sighting.stamped(ms as u32, echo);
+        }
+        if rng.random_bool(0.03) {
+            sighting.segment.marks = sighting.segment.marks | Marks::SACK;
+        }
+        sent.push(sighting);
+    }
+    let mut shift = |most: u32| rng.random_range(0..most).wrapping_neg();
+    let (numbers, stamps, time_us) = ([shift(400 * size), shift(400 * size)], shift(4_000), shift(4_000_000));
+    let start_us = sent[0].segment.time_us;
+    for Sighting { segment, .. } in &mut sent {
+        segment.seq = segment.seq.wrapping_add(numbers[segment.sender as usize]);
+        segment.ack = segment.ack.wrapping_add(numbers[segment.sender.other() as usize]);
+        segment.time_us = segment.time_us - start_us + u64::from(time_us) + (1 << 40);
+        if segment.marks.any(Marks::TIMESTAMPS) {
+            (segment.ts_val, segment.ts_ecr) =
+                (segment.ts_val.wrapping_add(stamps), segment.ts_ecr.wrapping_add(stamps));
+        }
+    }
+    sent
+}
+
+/// One direction at up to three taps in series, with their own clocks. A tap may fall silent for a while.
+fn in_series(sent: &[Sighting], side: Side, rng: &mut StdRng) -> Vec<Sighting> {
+    let (mut shown, first_tap) = (Vec::new(), 4 * rng.random_range(0..2));
+    for hop in 0..*[0, 1, 1, 1, 2, 2, 2, 3].choose(rng).unwrap() {
+        let offset_ms = *[0.0, 0.0, 0.2, -3.0, 40.0, -250.0, 250.0].choose(rng).unwrap();
+        let start = rng.random_range(0..3 * sent.len());
+        let silent = start..start + rng.random_range(1..100);
+        let seen =
+            sent.iter().enumerate().filter(|(at, own)| own.segment.sender == side && !silent.contains(at));
+        shown.extend(
+            seen.map(|(_, own)| own.at(first_tap + hop).later(offset_ms).with(|own| own.ttl -= hop as u8)),
+        );
+    }
+    shown
+}
+
+#[test]
+fn both_paths_agree_on_long_transfers_with_skew_and_damage() {
+    let mut comparison = Comparison::default();
+    for (seed, mut rng) in seeds() {
+        let rules = Rules {
+            max_skew_us: *[0, 250_000].choose(&mut rng).unwrap(),
+            idle_timeout_us: *[650_000, 18_000_000, 18_000_000].choose(&mut rng).unwrap(),
+            ..RULES
+        };
+        let mut sent = transfer(&mut rng);
+        damage(&mut sent, 0.005, &mut rng);
+        let mut sightings = [Side::Low, Side::High].map(|side| in_series(&sent, side, &mut rng)).concat();
+        damage(&mut sightings, *[0.0, 0.01].choose(&mut rng).unwrap(), &mut rng);
+        comparison.run(sightings, &rules, &mut rng, &format!("seed {seed}"));
+    }
+    comparison.assert_share(40);
+}
+
+#[test]
+fn both_paths_agree_on_mirrors_spraying_loss_and_nonsense() {
+    let mut comparison = Comparison::default();
+    for (seed, mut rng) in seeds() {
+        let sent = if seed % 4 == 0 { transfer(&mut rng) } else { conversation(&mut rng) };
+        let captured = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
+        for sightings in [captured, random::sightings(&mut rng)] {
+            comparison.run(sightings, &RULES, &mut rng, &format!("seed {seed}"));
+        }
+    }
+    comparison.assert_share(5);
+}
+
+#[derive(Default)]
+struct Flows {
+    parser: Parser,
+    by_key: BTreeMap<FlowKey, Vec<Sighting>>,
+}
+
+impl Flows {
+    fn push(&mut self, tap: usize, frame: &Frame) {
+        if let Ok(packet) = self.parser.parse(frame) {
+            self.by_key
+                .entry(packet.key)
+                .or_default()
+                .push(Sighting { tap: tap as TapId, segment: packet.segment });
+        }
+    }
+}
+
+#[test]
+fn both_paths_agree_on_generated_traffic() {
+    let (mut comparison, rng) = (Comparison::default(), &mut StdRng::seed_from_u64(1));
+    for (settings, share) in [("seed=1", 0.0), ("clock-skew=250ms", 0.0), ("loss=3%,clock-skew=5ms", 0.003)] {
+        let profile: Profile = format!("carrier,taps=7,pps=30k,duration=6s,{settings}").parse().unwrap();
+        let (traffic, mut flows, mut block) = (Traffic::new(&profile), Flows::default(), Block::default());
+        for tap in 0..profile.taps() {
+            let mut source = traffic.tap(tap);
+            while source.fill(&mut block) {
+                block.frames().for_each(|frame| flows.push(tap, &frame));
+            }
+        }
+        for mut sightings in flows.by_key.into_values() {
+            damage(&mut sightings, share, rng);
+            comparison.run(sightings, &RULES, rng, settings);
+        }
+    }
+    comparison.assert_share(75);
+}
+
+#[test]
+fn both_paths_agree_on_the_lab_captures() {
+    let Some(captures) = crosstap_testkit::captures() else { return };
+    let (mut comparison, rng) = (Comparison::default(), &mut StdRng::seed_from_u64(1));
+    let list = |folder: &std::path::Path| {
+        let entries = std::fs::read_dir(folder).into_iter().flatten();
+        std::collections::BTreeSet::from_iter(entries.map(|entry| entry.unwrap().path()))
+    };
+    for scenario in list(&captures.join("lab")) {
+        let mut flows = Flows::default();
+        let files = list(&scenario).into_iter().filter(|path| path.to_string_lossy().contains(".pcap"));
+        for (tap, path) in files.enumerate() {
+            let mut file = CaptureFile::open(&path).unwrap();
+            while let Some(frame) = file.next_frame().unwrap() {
+                flows.push(tap, &frame);
+            }
+        }
+        for sightings in flows.by_key.into_values() {
+            comparison.run(sightings, &RULES, rng, &scenario.to_string_lossy());
+        }
+    }
+    comparison.assert_share(85);
+}
