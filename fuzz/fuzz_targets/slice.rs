@@ -37,7 +37,7 @@ fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
     Some(items)
 }
 
-/// A spool's reader also takes slices of version 1.
+/// A spool's reader also takes slices of versions 1 and 2.
 fn through_a_spool(bytes: &[u8]) -> Option<Batch> {
     let slices = vec![Slice { shard: 0, packets: 0, bytes: bytes.to_vec().into() }];
     let (mut file, batch) = (Vec::new(), Batch { from_us: START_US, to_us: END_US, slices, ..Batch::default() });

@@ -1,6 +1,6 @@
 //! The spool: a file of batches that a tap could not deliver.
 //!
-//! Version 2 has these parts. Integers are little-endian, and checksums are CRC-32.
+//! Version 3 has these parts. Integers are little-endian, and checksums are CRC-32.
 //!
 //! | part | content (bytes) |
 //! |---|---|
@@ -8,7 +8,7 @@
 //! | entry head | from and to in µs (8 each), lossy (1), body length (8), body checksum (4), checksum of these (4) |
 //! | entry body | for each slice: shard (2), length (4), the slice |
 //!
-//! Version 1 differs only in the version of its slices, which the reader converts.
+//! Versions 1 and 2 differ only in the version of their slices, which the reader converts.
 //!
 //! Entries may be in any order and may share an interval. An entry that lacks some of its batch's slices is written as lossy.
 //! A file that ends inside an entry yields all the entries before it, and then an error.
@@ -17,11 +17,11 @@ use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::codec::version_1;
-use crate::{Batch, Encoder, MAX_STEP_US, Slice, SliceError, check};
+use crate::codec::upgrade;
+use crate::{Batch, MAX_STEP_US, Slice, SliceError, check};
 
 const MAGIC: &[u8; 8] = b"XTAPSPOL";
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 /// Magic, version, step and checksum.
 const FILE_HEAD_BYTES: usize = 8 + 1 + 8 + 4;
 /// Interval, lossy, the body's length and checksum, and the head's own checksum.
@@ -190,13 +190,8 @@ impl<R: Read + Seek> SpoolReader<R> {
         while !body.is_empty() {
             let shard = body.try_get_u16_le().map_err(|_| damaged())?;
             let len = body.try_get_u32_le().map_err(|_| damaged())? as usize;
-            let mut bytes = (len <= body.len()).then(|| body.split_to(len)).ok_or_else(damaged)?;
-            if bytes.first() == Some(&version_1::VERSION) {
-                let mut packets = version_1::packets(&bytes, self.step_us - 1)?;
-                // Nothing in that version keeps a key from having two runs.
-                packets.sort_by_key(|packet| packet.segment.time_us);
-                bytes = Bytes::copy_from_slice(Encoder::default().encode(&packets, 0));
-            }
+            let bytes = (len <= body.len()).then(|| body.split_to(len)).ok_or_else(damaged)?;
+            let bytes = upgrade(bytes, self.step_us)?;
             slices.push(Slice { shard, packets: check(&bytes)?, bytes });
         }
         Ok(Batch {

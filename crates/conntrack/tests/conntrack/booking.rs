@@ -42,7 +42,11 @@ fn random_outages(rng: &mut StdRng, end_us: u64) -> Vec<(TapId, Range<u64>)> {
 
 fn random_plan(rng: &mut StdRng, rules: Rules) -> Plan {
     let plan = Plan::random(rng);
-    Plan { rules, step_us: plan.step_us.max(100 * MS) * rng.random_range(1..4), ..plan }
+    Plan {
+        rules,
+        step_us: (plan.step_us.max(100 * MS) * rng.random_range(1..4)).min(crosstap_slice::MAX_STEP_US),
+        ..plan
+    }
 }
 
 fn random_rules(rng: &mut StdRng) -> Rules {

@@ -1,8 +1,7 @@
 //! Finds the runs that have the same key.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
-use crosstap_packet::FlowKey;
 use foldhash::fast::RandomState;
 
 use crate::RunIndex;
@@ -30,7 +29,7 @@ pub(super) struct Groups {
 impl Groups {
     /// Groups so many `runs`, given the `key` of each.
     #[inline]
-    pub fn find<'a>(&mut self, runs: usize, keys: Keys, key: impl Fn(usize) -> &'a FlowKey) {
+    pub fn find<'a, K: Hash + Eq + 'a>(&mut self, runs: usize, keys: Keys, key: impl Fn(usize) -> &'a K) {
         let Groups { ends, next, index, hasher } = self;
         ends.clear();
         next.clear();
@@ -40,7 +39,7 @@ impl Groups {
         }
         index.reset(runs);
         for run in 0..runs {
-            let hash = RunIndex::usable(hasher.hash_one(key(run).as_bytes()) as u32);
+            let hash = RunIndex::usable(hasher.hash_one(key(run)) as u32);
             let found = index.find_or_add(hash, ends.len(), |group| key(ends[group][0] as usize) == key(run));
             match ends.get_mut(found) {
                 Some([_, last]) => next[std::mem::replace(last, run as u32) as usize] = run as u32,

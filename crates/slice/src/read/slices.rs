@@ -1,22 +1,80 @@
 //! Decodes all taps' slices of one shard's step.
+//!
+//! It lists the slices' pieces and groups them by key. Then it decodes one key after another, straight into the batch.
+//! So beside the batch it needs memory only for the list.
 
 use std::ops::Range;
 
-use crosstap_packet::batch::{SLOTS, SegmentBatch};
-use crosstap_packet::{Segment, TapId};
+use crosstap_packet::batch::{Column, FIRST_SLOT, Lane, SLOTS, SegmentBatch};
+use crosstap_packet::{FlowKey, Segment, TapId, prefetch, prefetch_bytes};
+use fearless_simd::{Level, Simd, dispatch};
 
 use super::groups::{Groups, Keys};
-use crate::{Segments, runs};
+use crate::Sorted;
+use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, lone_segment, read_entries};
+
+/// A batch is handed over once it has so many slots or whole segments, so that it stays in the cache beside the tables.
+const ENOUGH_SLOTS: usize = SLOTS / 4;
+const ENOUGH_SEGMENTS: usize = 1024;
+/// How many keys ahead their pieces are fetched.
+const KEYS_AHEAD: usize = 4;
+/// Covers the shapes of most pieces. The processor's own prefetcher takes over in a long one.
+const PREFETCH_BYTES: usize = 128;
 
 /// It carries nothing from step to step but its memory.
-#[derive(Default)]
 pub struct StepReader {
+    level: Level,
+    v4: Vec<([u8; 12], Listed)>,
+    v6: Vec<([u8; 36], Listed)>,
     groups: Groups,
-    /// For each run of the key in hand, the items that are decoded and in no batch yet.
-    decoded: Vec<Vec<Segment>>,
+    memory: Memory,
+}
+
+#[derive(Default)]
+struct Memory {
+    decoder: Decoder,
+    sink: SegmentSink,
+    lanes: Vec<Lane>,
+    /// The pieces of the key in hand, in the order of their taps and then of their places in the slice.
+    pieces: Vec<Listed>,
+    /// Those of them that go on after the times that have just been added.
+    unfinished: Vec<Listed>,
+    lone_segments: [(TapId, Segment); SegmentBatch::FEWEST_IN_LANES],
+}
+
+#[derive(Clone, Copy)]
+struct Listed {
+    piece: Piece,
+    /// The number of its slice.
+    slice: u32,
+}
+
+impl Listed {
+    /// It orders the packets of equal time.
+    fn place(&self) -> (u32, u32) {
+        (self.slice, self.piece.start)
+    }
+
+    /// The most slots that it takes, with a spare one for each lane.
+    #[inline(always)]
+    fn slots(&self) -> usize {
+        usize::from(self.piece.packets) + Sorted::LANES
+    }
+}
+
+impl Default for StepReader {
+    fn default() -> StepReader {
+        StepReader::new(Level::new())
+    }
 }
 
 impl StepReader {
+    /// Every `level` reads the same packets.
+    pub fn new(level: Level) -> StepReader {
+        let (v4, v6, groups, memory) = Default::default();
+        StepReader { level, v4, v6, groups, memory }
+    }
+
     /// Gives `take` all packets of a step, a batch at a time. `slices` are in the order of their taps, which breaks ties in time.
     pub fn read(
         &mut self,
@@ -25,59 +83,222 @@ impl StepReader {
         batch: &mut SegmentBatch,
         mut take: impl FnMut(&mut SegmentBatch),
     ) {
-        let mut all = Vec::new();
-        for &(tap, bytes) in slices {
-            all.extend(runs(bytes, step.clone()).map(|run| (tap, run)));
-        }
-        self.groups.find(all.len(), Keys::Repeated, |run| &all[run].1.key);
-        batch.clear(step.start);
-        let mut readers: Vec<(TapId, Segments)> = Vec::new();
-        for group in 0..self.groups.len() {
-            let key = &all[self.groups.first_run(group)].1.key;
-            readers.clear();
-            readers.extend(self.groups.runs(group).map(|run| (all[run].0, all[run].1.segments())));
-            if self.decoded.len() < readers.len() {
-                self.decoded.resize(readers.len(), Vec::new());
-            }
-            loop {
-                let horizon = self.decode(&mut readers);
-                let ready = |run: usize, items: &[Segment]| {
-                    horizon
-                        .map_or(items.len(), |last| items.partition_point(|item| (item.time_us, run) <= last))
-                };
-                let runs = readers.iter().zip(&self.decoded).enumerate();
-                let mut own =
-                    Vec::from_iter(runs.map(|(run, ((tap, _), items))| (*tap, &items[..ready(run, items)])));
-                while !batch.push_runs(key, &mut own) {
-                    batch.hand_over(&mut take);
-                }
-                for (run, items) in self.decoded[..readers.len()].iter_mut().enumerate() {
-                    items.drain(..ready(run, items));
-                }
-                if horizon.is_none() {
-                    break;
-                }
-                batch.hand_over(&mut take);
-            }
-        }
-        batch.hand_over(&mut take);
+        self.read_step(step.into(), slices, batch, &mut take);
     }
 
-    /// Decodes more of a key. Unless that is all, it returns the time and the run up to which nothing is missing.
-    fn decode(&mut self, readers: &mut [(TapId, Segments)]) -> Option<(u64, usize)> {
-        let most = (SLOTS / 2).div_ceil(readers.len());
-        let runs = readers.iter_mut().zip(&mut self.decoded).enumerate();
-        runs.filter_map(|(run, ((_, reader), items))| {
-            let kept = items.len();
-            items.resize(most.min(kept + reader.len()), Segment::default());
-            reader.fill(&mut items[kept..]);
-            (reader.len() > 0).then(|| (items[most - 1].time_us, run))
-        })
-        .min()
+    /// Not generic, so that it is compiled once for each instruction set.
+    fn read_step(&mut self, step: Step, slices: &[(TapId, &[u8])], batch: &mut SegmentBatch, take: Take) {
+        let &mut StepReader { level, ref mut v4, ref mut v6, ref mut groups, ref mut memory } = self;
+        v4.clear();
+        v6.clear();
+        dispatch!(level, _ => for (&(_, bytes), slice) in slices.iter().zip(0..) {
+            _ = read_entries(bytes, #[inline(always)] |key, piece| match key {
+                FlowKey::V4(key) => v4.push((key, Listed { piece, slice })),
+                FlowKey::V6(key) => v6.push((key, Listed { piece, slice })),
+            });
+        });
+        batch.clear(step.start_us);
+        let mut filler = Filler { level, step, slices, batch, take, memory, slot: FIRST_SLOT, segments: 0 };
+        // One IP version at a time, so that no branch depends on it.
+        groups.find(v4.len(), Keys::Repeated, |piece| &v4[piece].0);
+        filler.add_keys(v4, groups, FlowKey::V4);
+        groups.find(v6.len(), Keys::Repeated, |piece| &v6[piece].0);
+        filler.add_keys(v6, groups, FlowKey::V6);
+        filler.hand_over();
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.groups.memory_bytes()
-            + self.decoded.iter().map(Vec::capacity).sum::<usize>() * size_of::<Segment>()
+        fn bytes<T>(list: &Vec<T>) -> usize {
+            list.capacity() * size_of::<T>()
+        }
+        self.groups.memory_bytes() + bytes(&self.v4) + bytes(&self.v6) + bytes(&self.memory.pieces)
+    }
+}
+
+type Take<'a> = &'a mut dyn FnMut(&mut SegmentBatch);
+
+/// Fills batch after batch with one step's keys.
+struct Filler<'a> {
+    level: Level,
+    step: Step,
+    slices: &'a [(TapId, &'a [u8])],
+    batch: &'a mut SegmentBatch,
+    take: Take<'a>,
+    memory: &'a mut Memory,
+    /// The batch's first free slot, and how many whole segments it has.
+    slot: usize,
+    segments: usize,
+}
+
+impl Filler<'_> {
+    fn hand_over(&mut self) {
+        self.batch.hand_over(&mut self.take);
+        (self.slot, self.segments) = (FIRST_SLOT, 0);
+    }
+
+    fn add_keys<K: Copy>(&mut self, list: &[(K, Listed)], groups: &Groups, flow_key: impl Fn(K) -> FlowKey) {
+        for group in 0..groups.len() {
+            for Listed { piece, slice } in groups.runs(group + KEYS_AHEAD).map(|piece| list[piece].1) {
+                let bytes = self.slices[slice as usize].1.as_ptr();
+                prefetch_bytes(bytes.wrapping_add(piece.start as usize), PREFETCH_BYTES);
+                prefetch(bytes.wrapping_add(piece.end() - 1));
+            }
+            self.memory.pieces.clear();
+            let mut packets = 0;
+            for listed in groups.runs(group).map(|piece| list[piece].1) {
+                self.memory.pieces.push(listed);
+                packets += usize::from(listed.piece.packets);
+            }
+            self.add_key(&flow_key(list[groups.first_run(group)].0), packets);
+        }
+    }
+
+    /// Adds the key in hand, which has so many `packets`.
+    #[inline(always)]
+    fn add_key(&mut self, key: &FlowKey, packets: usize) {
+        let slots = packets + Sorted::LANES * self.memory.pieces.len();
+        if self.slot + slots > ENOUGH_SLOTS || self.segments > ENOUGH_SEGMENTS {
+            self.hand_over();
+        }
+        if packets < SegmentBatch::FEWEST_IN_LANES && packets == self.memory.pieces.len() {
+            self.add_lone_segments(key);
+            self.segments += packets;
+        } else if self.slot + slots > SLOTS {
+            self.add_in_windows(key);
+        } else if !self.add_lanes(key, 0..self.step.last + 1) {
+            self.add_by_sorting(key, 0);
+        }
+    }
+
+    fn add_lone_segments(&mut self, key: &FlowKey) {
+        let (slices, step, pieces) = (self.slices, self.step, &self.memory.pieces[..]);
+        let segments = &mut self.memory.lone_segments;
+        dispatch!(self.level, _ => for (Listed { piece, slice }, segment) in pieces.iter().zip(&mut *segments) {
+            let (tap, bytes) = slices[*slice as usize];
+            *segment = (tap, lone_segment(bytes, piece, step));
+        });
+        self.batch.push_segments(key, segments[..pieces.len()].iter().copied());
+    }
+
+    /// Adds those packets of the pieces in hand that have these `times`.
+    ///
+    /// False means that it has done nothing, because their order does not fit its column or a time is beyond the step.
+    fn add_lanes(&mut self, key: &FlowKey, times: Range<u32>) -> bool {
+        let Some(end) = dispatch!(self.level, simd => self.decode_lanes(simd, times.clone())) else {
+            return false;
+        };
+        self.slot = end;
+        let Memory { lanes, .. } = self.memory;
+        if times != (0..self.step.last + 1) {
+            let column = &self.batch.columns.all_mut()[Column::Time as usize];
+            lanes.retain_mut(|lane| {
+                let own = &column[lane.start()..lane.end()];
+                let slot_of = |time: u32| lane.start() + own.partition_point(|&own| own < time);
+                *lane = Lane::new(lane.tap, lane.sender, slot_of(times.start)..slot_of(times.end));
+                !lane.is_empty()
+            });
+        }
+        if !lanes.is_empty() {
+            self.batch.push_lanes(key, lanes);
+        }
+        true
+    }
+
+    /// Returns the next free slot.
+    #[inline(always)]
+    fn decode_lanes<S: Simd>(&mut self, simd: S, times: Range<u32>) -> Option<usize> {
+        let Memory { decoder, lanes, pieces, unfinished, .. } = self.memory;
+        // The count of times is one more than any needs, which keeps every order below `NEVER`.
+        let time_shift = (times.end - times.start).max(1).leading_zeros();
+        let piece_shift = time_shift.checked_sub(pieces.len().next_power_of_two().ilog2())?;
+        let tie_bits = piece_shift.checked_sub(Order::TIE_SHIFT)?;
+        lanes.clear();
+        unfinished.clear();
+        let order = Order { from: times.start, time_shift, piece: 0 };
+        let mut sink =
+            LaneSink { columns: &mut self.batch.columns, lanes, tap: 0, order, slots: self.slot..self.slot };
+        for listed in &*pieces {
+            let (tap, bytes) = self.slices[listed.slice as usize];
+            sink.tap = tap;
+            let largest = decoder.decode(simd, bytes, &listed.piece, &mut sink);
+            if largest.time > self.step.last || largest.tie >> tie_bits != 0 {
+                return None;
+            }
+            if largest.time >= times.end {
+                unfinished.push(*listed);
+            }
+            sink.order.piece += 1 << piece_shift;
+        }
+        Some(sink.slots.end)
+    }
+
+    /// Adds a key that is too long for a batch. Each batch takes the earliest pieces that fit, up to the time at which
+    /// the next piece begins. A piece that goes on after that is decoded again for the next batch.
+    fn add_in_windows(&mut self, key: &FlowKey) {
+        let mut all = std::mem::take(&mut self.memory.pieces);
+        all.sort_by_key(|listed| listed.piece.time);
+        let (mut waiting, mut from) = (all.into_iter().peekable(), 0);
+        while waiting.peek().is_some() {
+            let pieces = &mut self.memory.pieces;
+            let mut room = SLOTS - FIRST_SLOT - pieces.iter().map(Listed::slots).sum::<usize>();
+            // With less room, most of the work would be done over and over.
+            let gets_on = room >= SLOTS / 8;
+            while let Some(listed) = waiting.next_if(|listed| listed.slots() <= room) {
+                pieces.push(listed);
+                room -= listed.slots();
+            }
+            pieces.sort_unstable_by_key(Listed::place);
+            let until = waiting.peek().map_or(self.step.last + 1, |next| next.piece.time.min(self.step.last));
+            if !(gets_on && self.add_lanes(key, from..until)) {
+                self.memory.pieces.extend(waiting);
+                return self.add_by_sorting(key, from);
+            }
+            self.hand_over();
+            std::mem::swap(&mut self.memory.pieces, &mut self.memory.unfinished);
+            from = until;
+        }
+    }
+
+    /// Adds the packets of the pieces in hand from this time on. It is slow, but takes any pieces.
+    #[cold]
+    fn add_by_sorting(&mut self, key: &FlowKey, from: u32) {
+        let (mut all, step) = (std::mem::take(&mut self.memory.pieces), self.step);
+        let first =
+            |listed: &Listed| (step.start_us + u64::from(listed.piece.time.min(step.last)), listed.place());
+        all.sort_unstable_by_key(first);
+        let (mut waiting, mut decoded) = (all.iter().peekable(), Vec::new());
+        while waiting.peek().is_some() {
+            // Doubling what is left over keeps the sorts few.
+            let enough = SLOTS.max(2 * decoded.len());
+            while let Some(listed) = waiting.next_if(|_| decoded.len() < enough) {
+                let (Memory { decoder, sink, .. }, (_, bytes)) =
+                    (&mut *self.memory, self.slices[listed.slice as usize]);
+                let segments = sink.decode(self.level, decoder, bytes, &listed.piece, step);
+                let due = segments.filter(|segment| segment.time_us - step.start_us >= from.into());
+                decoded.extend(due.map(|segment| (listed.place(), segment)));
+            }
+            decoded.sort_by_key(|&(place, segment)| (segment.time_us, place));
+            let until = waiting.peek().map(|next| first(next));
+            let ready = decoded
+                .partition_point(|&(place, own)| until.is_none_or(|until| (own.time_us, place) < until));
+            decoded[..ready].chunks_mut(SLOTS / 2).for_each(|packets| self.add_sorted(key, packets));
+            decoded.drain(..ready);
+        }
+    }
+
+    /// Hands over consecutive `packets` of a key, each with the [`place`](Listed::place) of its piece, in batches of their own.
+    fn add_sorted(&mut self, key: &FlowKey, packets: &mut [((u32, u32), Segment)]) {
+        packets.sort_by_key(|((slice, _), _)| *slice);
+        let segments = Vec::from_iter(packets.iter().map(|&(_, segment)| segment));
+        let mut rest = &segments[..];
+        let mut runs = Vec::from_iter(packets.chunk_by(|((a, _), _), ((b, _), _)| a == b).map(|run| {
+            let ((slice, _), _) = run[0];
+            (self.slices[slice as usize].0, rest.split_off(..run.len()).expect("they add up"))
+        }));
+        self.hand_over();
+        while !self.batch.push_runs(key, &mut runs) {
+            self.hand_over();
+        }
+        self.hand_over();
     }
 }

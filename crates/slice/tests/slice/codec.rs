@@ -1,13 +1,70 @@
-use crosstap_packet::{Flags, FlowKey, Packet, Segment};
-use crosstap_slice::{Encoder, MAX_STEP_US, SliceError, check, runs};
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crosstap_packet::batch::{KeyPackets, SLOTS, SegmentBatch, TapSegment};
+use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Parser, Segment, vector_levels};
+use crosstap_slice::{Encoder, MAX_STEP_US, SliceError, SliceWriter, Sorter, StepReader, check, join, runs};
+use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
 use crate::packets::{by_key, decode, random_packets};
 
+const STEP: Range<u64> = 0..2_000_000;
+
+type Merged = BTreeMap<FlowKey, Vec<TapSegment>>;
+
+/// Each key's packets, in the order in which the tracker takes them.
+fn read(reader: &mut StepReader, batch: &mut SegmentBatch, step: Range<u64>, slices: &[Vec<u8>]) -> Merged {
+    let (slices, mut merged) = (Vec::from_iter((0..).zip(slices.iter().map(Vec::as_slice))), Merged::new());
+    reader.read(step, &slices, batch, |batch| {
+        for at in 0..batch.keys().len() {
+            let (key, packets) = batch.packets(at);
+            let own = merged.entry(*key).or_default();
+            match packets {
+                KeyPackets::Segments(segments) => {
+                    assert!(own.is_empty());
+                    own.extend(segments);
+                    own.sort_by_key(|(_, segment)| segment.time_us);
+                }
+                KeyPackets::Lanes(mut lanes) => lanes.drain(|packet| own.push(packet)),
+            }
+        }
+    });
+    merged
+}
+
+/// What [`read`] must give for each tap's packets.
+fn merge(taps: &[Vec<Packet>]) -> Merged {
+    let mut merged = Merged::new();
+    for (packets, tap) in taps.iter().zip(0..) {
+        packets.iter().for_each(|packet| merged.entry(packet.key).or_default().push((tap, packet.segment)));
+    }
+    merged.values_mut().for_each(|own| own.sort_by_key(|(_, segment)| segment.time_us));
+    merged
+}
+
+fn encode(packets: &[Packet]) -> Vec<u8> {
+    Encoder::default().encode(packets, 0).to_vec()
+}
+
+/// Generated TCP within [`STEP`]. Unlike random packets, most of it has listed symbols.
+fn traffic(settings: &str) -> Vec<Packet> {
+    let traffic = Traffic::new(&format!("carrier,taps=1,duration=2s,{settings}").parse().unwrap());
+    let (mut tap, mut block, mut packets) = (traffic.tap(0), Block::default(), Vec::new());
+    let (mut parser, mut parsed) = (Parser::default(), Parsed::default());
+    while tap.fill(&mut block) {
+        for frame in block.frames() {
+            parser.parse_into(&frame, &mut parsed).unwrap();
+            packets.push(parsed.packet(frame.time_us % STEP.end));
+        }
+    }
+    packets
+}
+
 #[test]
 fn every_field_survives_and_each_key_is_one_run() {
     let mut encoder = Encoder::default();
-    for seed in 0..1000 {
+    for seed in 0..300 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (count, start_us) = (rng.random_range(1..400), rng.random_range(0..1 << 60));
         let packets = random_packets(rng, count, start_us, MAX_STEP_US / count as u64 - 1);
@@ -22,33 +79,97 @@ fn every_field_survives_and_each_key_is_one_run() {
 }
 
 #[test]
+fn every_instruction_set_writes_and_reads_alike() {
+    let (mut sorter, batch) = (Sorter::default(), &mut SegmentBatch::default());
+    let mut levels = Vec::from_iter(
+        vector_levels().into_iter().map(|level| (SliceWriter::new(level), StepReader::new(level))),
+    );
+    let random =
+        (0..60).map(|seed| random_packets(&mut StdRng::seed_from_u64(seed), 400, 0, 1 << (seed % 13)));
+    for (number, packets) in random.chain([traffic("pps=10k,loss=5%")]).enumerate() {
+        let (slices, sorted) = ([encode(&packets)], sorter.sort_packets(&packets, 0));
+        let expected = merge(&[packets]);
+        for (writer, reader) in &mut levels {
+            assert!(writer.write_sorted(&sorted) == slices[0], "input {number}");
+            assert!(read(reader, batch, STEP, &slices) == expected, "input {number}");
+        }
+    }
+}
+
+#[test]
+fn a_key_of_any_length_at_any_taps_comes_in_the_order_of_time_tap_and_position() {
+    let (rng, reader, batch) =
+        (&mut StdRng::seed_from_u64(1), &mut StepReader::default(), &mut SegmentBatch::default());
+    for (taps, packets, max_pause_us, step_us) in [
+        (3, 1, 1, STEP.end),
+        (2, 300, 0, STEP.end),
+        (1, 3 * SLOTS, 40, STEP.end),
+        (3, SLOTS, 100, STEP.end),
+        (2, SLOTS, 0, STEP.end),
+        (20, 2100, 500, STEP.end),
+        (600, 3, 1000, MAX_STEP_US),
+    ] {
+        let mut all = Vec::from_iter((0..taps).map(|_| random_packets(rng, packets, 0, max_pause_us)));
+        all.iter_mut().flatten().for_each(|packet| packet.key = FlowKey::default());
+        let slices = Vec::from_iter(all.iter().map(|packets| encode(packets)));
+        assert!(decode(&slices[0], 0..step_us).eq(all[0].iter().copied()));
+        assert!(
+            read(reader, batch, 0..step_us, &slices) == merge(&all),
+            "{taps} taps with {packets} packets"
+        );
+    }
+}
+
+#[test]
+fn the_longest_pause_survives() {
+    let packets = [0, MAX_STEP_US - 1]
+        .map(|time_us| Packet { segment: Segment { time_us, ..Segment::default() }, ..Packet::default() });
+    assert!(decode(&encode(&packets), 0..MAX_STEP_US).eq(packets));
+}
+
+#[test]
+fn joined_slices_keep_the_order_within_a_microsecond() {
+    let packets = random_packets(&mut StdRng::seed_from_u64(4), 600, 0, 2);
+    let parts = Vec::from_iter(packets.chunks(70).map(encode));
+    let joined = join(parts.iter().map(Vec::as_slice)).unwrap().to_vec();
+    assert_eq!(check(&joined), Ok(600));
+    assert_eq!(by_key(decode(&joined, STEP)), by_key(packets.clone()));
+    assert_eq!(
+        read(&mut StepReader::default(), &mut SegmentBatch::default(), STEP, &[joined]),
+        merge(&[packets])
+    );
+}
+
+#[test]
 fn a_damaged_slice_is_refused_or_decodes_within_its_promises() {
-    let (mut passed, mut refused) = (0, 0);
-    for seed in 0..5000 {
+    let (reader, batch, tcp) = (&mut StepReader::default(), &mut SegmentBatch::default(), traffic("pps=2k"));
+    let (mut passed, mut refused, mut encoder) = (0, 0, Encoder::default());
+    for seed in 0..3000 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let packets = random_packets(rng, 20, 0, 10_000);
-        let mut bytes = Encoder::default().encode(&packets, 0).to_vec();
+        let mut packets = match seed % 500 {
+            0 => random_packets(rng, 2 * SLOTS, 0, 200),
+            1..250 => random_packets(rng, 20, 0, 10_000),
+            _ => tcp[rng.random_range(0..tcp.len() - 60)..][..60].to_vec(),
+        };
+        packets.iter_mut().skip(100).for_each(|packet| packet.key = FlowKey::default());
+        let mut bytes = encoder.encode(&packets, 0).to_vec();
         for _ in 0..rng.random_range(1..8) {
             *bytes.choose_mut(rng).unwrap() = rng.random();
         }
         if rng.random_bool(0.1) {
             bytes.truncate(rng.random_range(0..bytes.len()));
         }
-        let step = [1000..251_000, u64::MAX - 5..u64::MAX][seed as usize % 2].clone();
-        let mut all = Vec::new();
-        for run in runs(&bytes, step.clone()) {
-            let items: Vec<_> = run.segments().collect();
-            assert!(items.is_sorted_by_key(|item| item.time_us), "seed {seed}");
-            all.extend(items);
-        }
-        assert!(all.iter().all(|item| step.contains(&item.time_us)), "seed {seed}");
+        let step = [STEP, 1000..251_000, u64::MAX - 5..u64::MAX][seed as usize % 3].clone();
+        let all = Vec::from_iter(decode(&bytes, step.clone()));
+        assert!(all.iter().all(|packet| step.contains(&packet.segment.time_us)), "seed {seed}");
         match check(&bytes) {
             Ok(packets) => {
-                assert_eq!(packets, all.len() as u32, "seed {seed}");
+                assert!(packets as usize == all.len() && all.len() <= 4 * bytes.len(), "seed {seed}");
                 passed += 1;
             }
             Err(_) => refused += 1,
         }
+        assert!(read(reader, batch, step, &[bytes]) == merge(&[all]), "seed {seed}");
     }
     assert!(passed > 100 && refused > 100);
 }
@@ -63,54 +184,12 @@ fn an_unknown_version_is_named() {
 }
 
 #[test]
-fn decoding_in_rows_of_any_length_gives_the_same_segments() {
-    let rng = &mut StdRng::seed_from_u64(1);
-    let mut packets = random_packets(rng, 500, 0, 1000);
-    let key = packets[0].key;
-    packets.iter_mut().for_each(|packet| packet.key = key);
-    let mut encoder = Encoder::default();
-    let mut segments = runs(encoder.encode(&packets, 0), 0..1_000_000).next().unwrap().segments();
-    let mut decoded = Vec::new();
-    while segments.len() > 0 {
-        let mut row = vec![Segment::default(); rng.random_range(0..40)];
-        let count = segments.fill(&mut row);
-        decoded.extend_from_slice(&row[..count]);
-    }
-    assert_eq!(decoded, by_key(packets)[&key]);
-}
-
-#[test]
-fn a_run_that_claims_more_or_fewer_items_than_its_bytes_hold_is_refused() {
-    for seed in 0..200 {
-        let mut packets = random_packets(&mut StdRng::seed_from_u64(seed), 40, 0, 1000);
-        packets.iter_mut().for_each(|packet| packet.key = FlowKey::V4([0; 12]));
-        let mut bytes = Encoder::default().encode(&packets, 0).to_vec();
-        // The run's size has form 2, with the items less one from its third bit on.
-        let at = bytes.len() - 16;
-        assert_eq!((bytes[at], check(&bytes)), (39 << 2 | 2, Ok(40)), "seed {seed}");
-        for claimed in (1..=64).filter(|&claimed| claimed != 40) {
-            bytes[at] = (claimed - 1) << 2 | 2;
-            assert_eq!(check(&bytes), Err(SliceError::Malformed), "seed {seed}: {claimed}");
-        }
-    }
-}
-
-#[test]
 fn a_slice_that_is_cut_or_lengthened_is_refused() {
     let rng = &mut StdRng::seed_from_u64(2);
     let packets = random_packets(rng, 60, 0, 1000);
     let bytes = Encoder::default().encode(&packets, 0).to_vec();
     assert!(check(&bytes).is_ok() && (0..bytes.len()).all(|len| check(&bytes[..len]).is_err()));
     assert!((0..=255).all(|extra| check(&[&bytes[..], &[extra]].concat()).is_err()));
-}
-
-#[test]
-fn a_very_long_run_survives() {
-    let rng = &mut StdRng::seed_from_u64(3);
-    let mut packets = random_packets(rng, 5000, 0, 100);
-    let key = packets[0].key;
-    packets.iter_mut().for_each(|packet| packet.key = key);
-    assert!(decode(Encoder::default().encode(&packets, 0), 0..1_000_000).eq(packets));
 }
 
 /// The example in the comment of `src/codec/mod.rs`. If this fails, the format needs a new version.

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Side};
 use rand::prelude::*;
 
+/// The bits of [`Marks`] that have a meaning.
+pub const ALL_MARKS: u8 = 2 * Marks::RESTAMPED.0 - 1;
+
 pub fn random_key(rng: &mut StdRng) -> FlowKey {
     let key = if rng.random() { FlowKey::V4(rng.random()) } else { FlowKey::V6(rng.random()) };
     FlowKey::of(key.endpoint(Side::Low), key.endpoint(Side::High)).unwrap().0

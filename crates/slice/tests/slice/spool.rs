@@ -3,7 +3,7 @@ use std::io::Cursor;
 use crosstap_slice::{Batch, Batcher, Sharding, SpoolError, SpoolReader, SpoolWriter};
 use rand::prelude::*;
 
-use crate::packets::{by_key, decode, random_packets};
+use crate::packets::{ALL_MARKS, by_key, decode, random_packets};
 
 /// Some batches, their spool, and the offset at which each entry ends.
 fn spool() -> (Vec<Batch>, Vec<u8>, Vec<usize>) {
@@ -62,17 +62,30 @@ fn an_unknown_version_is_named() {
     assert!(matches!(read(&bytes).1, Err(SpoolError::Version(7))));
 }
 
-/// Both released versions of the product wrote this format. The sample has every field in every width, and is never changed.
+/// The samples were written by released code, and are never changed. Two have every field in every width.
 #[test]
-fn a_spool_of_version_1_keeps_every_field() {
-    let mut reader = SpoolReader::new(Cursor::new(include_bytes!("../samples/version-1.spool"))).unwrap();
+fn a_released_spool_keeps_every_field() {
+    assert_holds(include_bytes!("../samples/version-1.spool"), include_str!("../samples/version-1.txt"));
+    assert_holds(include_bytes!("../samples/version-2.spool"), include_str!("../samples/version-1.txt"));
+    assert_holds(
+        include_bytes!("../samples/version-2-traffic.spool"),
+        include_str!("../samples/traffic.txt"),
+    );
+}
+
+fn assert_holds(spool: &[u8], listing: &str) {
+    let mut reader = SpoolReader::new(Cursor::new(spool)).unwrap();
     let mut packets = Vec::new();
     while let Some(entry) = reader.next_entry().unwrap() {
         let batch = reader.read(&entry).unwrap();
         packets
             .extend(batch.slices.iter().flat_map(|slice| decode(&slice.bytes, batch.step(reader.step_us()))));
     }
-    let mut lines = include_str!("../samples/version-1.txt").lines();
+    let mut lines = listing.lines().map(|line| {
+        // The last field is the marks, which are random here. No tap has ever set others than those that have a meaning.
+        let (fields, marks) = line.trim_end_matches(']').rsplit_once(' ').unwrap();
+        format!("{fields} {:x}]", u8::from_str_radix(marks, 16).unwrap() & ALL_MARKS)
+    });
     for (key, segments) in by_key(packets) {
         for s in segments {
             let small = [s.window, s.flags.0.into(), s.ttl.into()].map(u32::from);
@@ -81,7 +94,7 @@ fn a_spool_of_version_1_keeps_every_field() {
                 [&[s.seq, s.ack, s.ts_val, s.ts_ecr, s.len][..], &small, &[s.sack_start, s.sack_end], &last];
             let fields =
                 Vec::from_iter([s.time_us].into_iter().chain(numbers.concat().into_iter().map(u64::from)));
-            assert_eq!(lines.next(), Some(&*format!("{} {fields:x?}", key.endpoint(s.sender))));
+            assert_eq!(lines.next(), Some(format!("{} {fields:x?}", key.endpoint(s.sender))));
         }
     }
     assert_eq!(lines.next(), None);
