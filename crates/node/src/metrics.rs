@@ -145,6 +145,17 @@ impl Page {
     fn add_node(&mut self, status: &Status) {
         let Some(me) = status.nodes.iter().find(|node| node.name == status.node) else { return };
         self.gauge("node_shards", "Shards that this node owns", me.shards as f64);
+        self.gauge(
+            "node_capacity_ratio",
+            "Its rated share of a typical node's shards",
+            f64::from(me.capacity_percent) / 100.0,
+        );
+        let busy = me
+            .usage
+            .iter()
+            .flat_map(|usage| [("workers", usage.workers_percent), ("link", usage.link_percent)]);
+        let busy = busy.map(|(part, percent)| (vec![("part", part.into())], percent as f64 / 100.0));
+        self.gauges("node_busy_ratio", "How busy its shards keep it", busy);
         let Some(load) = me.load else { return };
         let by_state = [("half_open", load.half_open), ("established", load.established)];
         let by_state = by_state.map(|(state, count)| (vec![("state", state.into())], count as f64));

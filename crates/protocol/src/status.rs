@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::{ObjectId, ShardId};
-use crate::messages::{Load, LongStep, SpoolState, TapCounters};
+use crate::messages::{Load, LongStep, SpoolState, TapCounters, Usage};
 use crosstap_timing::SECOND;
 
 /// The cluster as one node sees it.
@@ -177,6 +177,10 @@ pub struct NodeStatus {
     pub shards: usize,
     /// Known to voters for every running node, and to other nodes for themselves.
     pub load: Option<Load>,
+    /// Known like `load`.
+    pub usage: Option<Usage>,
+    /// How much it is rated to carry, beside a typical node.
+    pub capacity_percent: u8,
     /// How far its clock is ahead of most others, if that is beyond `max-skew` either way. Known like `load`.
     pub clock_error_us: Option<i64>,
     /// Known like `load`.

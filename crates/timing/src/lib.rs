@@ -115,11 +115,10 @@ pub const STALLED_PROBATION_US: u64 = 30 * SECOND;
 /// A takeover loads the survivors, and they must not be fenced in turn for it. So for this long after any
 /// node has gone down, only silence gets another one fenced.
 pub const COOL_DOWN_US: u64 = 10 * SECOND;
-/// How far a node's commits may trail the rest, beyond the commit interval.
-pub const TRAIL_US: u64 = 1500 * MILLISECOND;
-/// How often a trailing node sheds shards, and how often it gets some back.
-pub const SHED_US: u64 = 2 * SECOND;
-pub const RECOVER_US: u64 = 20 * SECOND;
+/// How busy a node is, is measured over at least this long, and at least one batch.
+pub const USAGE_WINDOW_US: u64 = 1500 * MILLISECOND;
+/// How long a node must have had room to spare before it is given more shards again.
+pub const RAISE_CAPACITY_US: u64 = 20 * SECOND;
 
 const _: () = {
     assert!(STARTUP_WAIT_US > NEW_LINK_US + 3 * ROUND_TRIP_US, "a far node has to connect, boot and report");
@@ -137,12 +136,7 @@ const _: () = {
         "a node that stalls whenever it has shards mostly has none"
     );
     assert!(COOL_DOWN_US > FAILOVER_US + STALL_US, "it covers the survivors' first commit");
-    assert!(TRAIL_US > STORE_WAIT_US, "another node's slow disk must not cost this one shards");
-    assert!(SHED_US >= DEFAULT_COMMIT_INTERVAL_US, "shedding is judged by the next commit");
-    assert!(
-        RECOVER_US > SHED_US + TRAIL_US + DEFAULT_COMMIT_INTERVAL_US,
-        "each returned shard's effect shows first"
-    );
+    assert!(RAISE_CAPACITY_US > COOL_DOWN_US, "a takeover is over before a slow node is tried with more");
 };
 
 // Taps

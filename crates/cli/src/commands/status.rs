@@ -36,7 +36,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Ok(());
     }
     print_summary(&mut out, &status)?;
-    let columns = "node site address role state shards half_open established dormant tables budget";
+    let columns = "node site address role state shards half_open established dormant tables budget busy";
     print_table(&mut out, columns, status.nodes.iter().map(|node| node_row(node, &status)))?;
     let columns = "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops";
     Ok(print_table(&mut out, columns, status.taps.iter().map(tap_row))?)
@@ -242,6 +242,8 @@ fn node_row(node: &NodeStatus, status: &Status) -> Vec<Value> {
     );
     let sizes = [load.map(|l| l.table_bytes), load.map(|l| l.budget_bytes)];
     row.extend(sizes.map(|bytes| bytes.map_or(Value::Null, |bytes| text(&ByteSize(bytes).to_string()))));
+    let busy = node.usage.map(|usage| format!("{}%", usage.workers_percent.max(usage.link_percent)));
+    row.push(busy.map_or(Value::Null, |busy| text(&busy)));
     row
 }
 

@@ -2,13 +2,14 @@
 //!
 //! Every voter collects all nodes' reports, so a new leader can act as soon as it is elected.
 
+mod capacity;
 mod hung_shards;
 mod leadership;
-mod load_shedding;
 mod moves;
 mod node_monitor;
 mod placement;
 mod progress;
+mod shares;
 mod tap_monitor;
 #[cfg(test)]
 mod tests;
@@ -16,10 +17,10 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use capacity::Capacities;
 use hung_shards::HungShards;
 pub use leadership::StepDown;
 use leadership::{HEARD_US, Leadership};
-use load_shedding::LoadShedding;
 use moves::Moves;
 use node_monitor::{NodeMonitor, Symptoms};
 use placement::Health;
@@ -59,7 +60,7 @@ pub struct Controller {
     progress: Progress,
     hung_shards: HungShards,
     next_stop: SteadyTime,
-    load_shedding: LoadShedding,
+    capacities: Capacities,
     tap_monitor: TapMonitor,
 }
 
@@ -70,7 +71,7 @@ impl Controller {
             commit_interval_us: tuning.commit_interval_us,
             voters: Vec::new(),
             leadership: Leadership::default(),
-            load_shedding: LoadShedding::new(tuning.commit_interval_us),
+            capacities: Capacities::default(),
             tap_monitor: TapMonitor::default(),
             awake_since: SteadyTime::ZERO,
             leading_since: None,
@@ -142,7 +143,7 @@ impl Controller {
         let Some(leading_since) = self.leading_since else {
             self.nodes.values_mut().for_each(NodeMonitor::forget_symptoms);
             self.tap_monitor.forget_missed();
-            (self.moves, self.progress) = Default::default();
+            (self.moves, self.progress, self.capacities) = Default::default();
             return Vec::new();
         };
         // Just after a partition has healed, some reports are still on their way.
@@ -154,6 +155,7 @@ impl Controller {
         let reports: Vec<_> = cluster.nodes().filter_map(|(node, _)| report_of(node)).collect();
         let findings = self.tap_monitor.review(cluster, &reports, timeout_us, now);
         let TapFindings { give_ups, cut_off, excuses } = findings;
+        let ratings = self.capacities.review(cluster, &reports, now);
         let mut commands = Vec::new();
         if let Some(stop) = stop.filter(|_| now >= self.next_stop) {
             self.next_stop = now + RETRY_US;
@@ -177,7 +179,7 @@ impl Controller {
         let awaits_nodes =
             is_new_cluster && now < leading_since + STARTUP_WAIT_US && cluster.nodes().any(is_absent);
         if !awaits_nodes {
-            commands.extend(self.place(cluster, &health, now));
+            commands.extend(self.place(cluster, &health, ratings, now));
         }
         commands
     }
@@ -217,8 +219,14 @@ impl Controller {
         self.voters.iter().copied().filter(|_| !silent.is_empty()).find(hears_more)
     }
 
-    /// Fences the nodes that are gone and moves shards, unless that was asked for a moment ago.
-    fn place(&mut self, cluster: &ClusterState, health: &[Health], now: SteadyTime) -> Option<Command> {
+    /// Fences the nodes that are gone, changes ratings and moves shards, unless that was asked for a moment ago.
+    fn place(
+        &mut self,
+        cluster: &ClusterState,
+        health: &[Health],
+        ratings: Vec<(NodeId, u8)>,
+        now: SteadyTime,
+    ) -> Option<Command> {
         let placed_version = cluster.placed_version;
         if self.placed_version == placed_version && now < self.next_placement {
             return None;
@@ -233,15 +241,23 @@ impl Controller {
                 self.nodes[node].complaint
             );
         }
-        self.load_shedding.commit_interval_us = self.longest_interval_us(now);
-        let report = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
-        let shed = self.load_shedding.update(cluster, |node| report(node).map_or(0, |r| r.held_us), now);
-        let shards = placement::plan(cluster, health, shed, &mut self.moves, now);
-        if fence.is_empty() && shards.is_empty() {
-            return None;
-        }
+        let command = if fence.is_empty() && !ratings.is_empty() {
+            for &(node, capacity) in &ratings {
+                tracing::info!(
+                    "node {} can carry {capacity}% of a full share of the shards",
+                    cluster.member(node).spec.name
+                );
+            }
+            Command::Rate { placed_version, capacities: ratings }
+        } else {
+            let shards = placement::plan(cluster, health, &mut self.moves, now);
+            if fence.is_empty() && shards.is_empty() {
+                return None;
+            }
+            Command::Place { placed_version, fence, shards }
+        };
         (self.placed_version, self.next_placement) = (placed_version, now + RETRY_US);
-        Some(Command::Place { placed_version, fence, shards })
+        Some(command)
     }
 
     fn assess(

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
+use super::shares::Shares;
 use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::{NodeId, ShardId};
-use crosstap_protocol::status::Membership;
 use crosstap_timing::{SECOND, SteadyTime};
 
 /// At most one shard in this many is being handed over, and so stands still.
@@ -45,44 +45,39 @@ impl Moves {
         self.planned.get(&shard).map(|planned| planned.to)
     }
 
-    /// Plans moves from draining nodes, and then from the fullest, to the `stable` nodes. `counts` holds each
-    /// node's shards. `is_settled` says whether a shard's owner runs, and has had it before this plan.
+    /// Plans moves from draining nodes, and then from the fullest, to the `stable` nodes.
+    /// `is_settled` says whether a shard's owner runs, and has had it before this plan.
     pub fn even_out(
         &mut self,
         cluster: &ClusterState,
         plan: &[Placement],
-        mut counts: Vec<usize>,
+        mut shares: Shares,
         stable: &[NodeId],
         is_settled: impl Fn(&Placement) -> bool,
     ) {
-        let weight = |counts: &[usize], node: NodeId| match cluster.member(node).membership {
-            Membership::Active => counts[node.index()],
-            _ => usize::MAX,
-        };
         let is_free = |p: &Placement| is_settled(p) && p.moving_to.is_none();
         // A move stays planned until it is made, unless it has stopped evening anything out.
         self.planned.retain(|shard, &mut Move { from, to }| {
             let p = &plan[shard.index()];
             let stays = is_free(p) && p.owner == Some(from) && stable.contains(&to);
-            let helps = stays && weight(&counts, from) > counts[to.index()] + 1;
+            let helps = stays && shares.would_even_out(from, to);
             if helps {
-                (counts[from.index()], counts[to.index()]) =
-                    (counts[from.index()] - 1, counts[to.index()] + 1);
+                shares.shift(from, to);
             }
             helps || (p.owner == Some(from) && p.moving_to == Some(to))
         });
-        while let Some(to) = stable.iter().copied().min_by_key(|node| counts[node.index()]) {
+        while let Some(to) = shares.lightest(stable) {
             let free = plan.iter().filter(|p| is_free(p) && !self.planned.contains_key(&p.shard));
             let free = free.filter_map(|p| Some((p.shard, p.owner?)));
-            let most = free.clone().map(|(_, from)| weight(&counts, from)).max();
-            let Some(most) = most.filter(|&most| most > counts[to.index()] + 1) else { break };
+            let fullest = free.clone().map(|(_, from)| from).max_by_key(|&from| shares.load(from));
+            let Some(fullest) = fullest.filter(|&from| shares.would_even_out(from, to)) else { break };
             let site = |node: NodeId| &cluster.member(node).spec.site;
             // Within a site the target's copy takes the place of the owner's own, and so crosses the network.
             let cost = |&(shard, from): &_| (site(from) == site(to), lacking_bytes(cluster, shard, to));
-            let best = free.filter(|&(_, from)| weight(&counts, from) == most).min_by_key(cost);
+            let best = free.filter(|&(_, from)| shares.load(from) == shares.load(fullest)).min_by_key(cost);
             let (shard, from) = best.expect("one of them is the fullest's");
             self.planned.insert(shard, Move { from, to });
-            (counts[from.index()], counts[to.index()]) = (counts[from.index()] - 1, counts[to.index()] + 1);
+            shares.shift(from, to);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Where shards and their second copies should be.
 
 use super::moves::Moves;
+use super::shares::{Shares, fair_parts};
 use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::status::Membership;
@@ -22,15 +23,8 @@ pub enum Health {
 /// A standby takes one shard in this many beyond its share, rather than have another node fetch their state.
 const SLACK_ONE_IN: usize = 10;
 
-/// The changes that the shard map needs, given each member's health, and how many shards fewer than the
-/// others it should have.
-pub fn plan(
-    cluster: &ClusterState,
-    health: &[Health],
-    shed: &[usize],
-    moves: &mut Moves,
-    now: SteadyTime,
-) -> Vec<Placement> {
+/// The changes that the shard map needs, given each member's health.
+pub fn plan(cluster: &ClusterState, health: &[Health], moves: &mut Moves, now: SteadyTime) -> Vec<Placement> {
     let level = |node: NodeId| health[node.index()];
     let at_least = |wanted| -> Vec<NodeId> {
         cluster
@@ -49,27 +43,27 @@ pub fn plan(
     let mut plan: Vec<_> = current.clone().collect();
 
     let has_owner = |p: &Placement| p.owner.is_some_and(|node| level(node) > Health::Gone);
-    let mut counts = shed.to_vec();
+    let mut shares = Shares::new(cluster);
     for p in &mut plan {
         p.moving_to = p.moving_to.filter(|target| has_owner(p) && healthy.contains(target));
         if let Some(node) = p.moving_to.or(p.owner).filter(|_| has_owner(p)) {
-            counts[node.index()] += 1;
+            shares.add(node);
         }
     }
 
     // The standby usually has the shard's state on its disk, so it is the quickest target. But when a site fails,
     // the standbys alone could be left with far more than their share.
-    let fair_share = (plan.len() + shed.iter().sum::<usize>()).div_ceil(healthy.len().max(1));
-    let most = fair_share + fair_share / SLACK_ONE_IN;
+    let fair_part = fair_parts(cluster, plan.len(), &healthy);
+    let most = |node| fair_part(node) + fair_part(node) / SLACK_ONE_IN;
     for p in plan.iter_mut().filter(|p| !has_owner(p)) {
-        let standby = p.standby.filter(|&node| healthy.contains(&node) && counts[node.index()] < most);
-        if let Some(target) = standby.or_else(|| lightest(&healthy, &counts)) {
+        let standby = p.standby.filter(|&node| healthy.contains(&node) && shares.count(node) < most(node));
+        if let Some(target) = standby.or_else(|| shares.lightest(&healthy)) {
             p.owner = Some(target);
-            counts[target.index()] += 1;
+            shares.add(target);
         }
     }
 
-    moves.even_out(cluster, &plan, counts, &stable, |p| {
+    moves.even_out(cluster, &plan, shares, &stable, |p| {
         has_owner(p) && p.owner == cluster.shard(p.shard).owner
     });
     moves.hand_over(cluster, &mut plan, now);
@@ -89,12 +83,7 @@ fn is_active(cluster: &ClusterState, node: NodeId) -> bool {
     cluster.member(node).membership == Membership::Active
 }
 
-/// `counts` holds each node's shards.
-fn lightest(among: &[NodeId], counts: &[usize]) -> Option<NodeId> {
-    among.iter().copied().min_by_key(|&node| counts[node.index()])
-}
-
-/// Spreads the standbys of each owner's shards evenly over the nodes of the other sites, or over the other
+/// Spreads the standbys of each owner's shards by capacity over the nodes of the other sites, or over the other
 /// nodes if there is one site. The standby of a shard that is to move is its target.
 fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[NodeId], moves: &Moves) {
     let site = |node: NodeId| &cluster.member(node).spec.site;
@@ -111,7 +100,8 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
             choices.extend(running.iter().filter(|&&node| node != owner));
         }
         // A standby that is within its share stays, since it has the shard's earlier deltas.
-        let share = shards.len().div_ceil(choices.len().max(1));
+        let fair_part = fair_parts(cluster, shards.len(), &choices);
+        let share = |i: usize| fair_part(choices[i]);
         let mut counts = vec![0; choices.len()];
         let mut unassigned = Vec::new();
         for p in shards {
@@ -119,7 +109,7 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
                 p.standby = Some(target);
                 continue;
             }
-            match choices.iter().position(|&node| Some(node) == p.standby).filter(|&i| counts[i] < share) {
+            match choices.iter().position(|&node| Some(node) == p.standby).filter(|&i| counts[i] < share(i)) {
                 Some(index) => counts[index] += 1,
                 None => unassigned.push(p),
             }
@@ -128,9 +118,9 @@ fn scatter_standbys(cluster: &ClusterState, plan: &mut [Placement], running: &[N
             turn += 1;
             // After a move, that is the former owner.
             let holders = cluster.shard(p.shard).chain.last().map_or(&[][..], |delta| &delta.object.holders);
-            let has_state = |i: usize| counts[i] < share && holders.contains(&choices[i]);
+            let has_state = |i: usize| counts[i] < share(i) && holders.contains(&choices[i]);
             let in_turn = (0..choices.len()).map(|i| (i + turn) % choices.len());
-            let index = in_turn.min_by_key(|&i| (!has_state(i), counts[i]));
+            let index = in_turn.min_by_key(|&i| (!has_state(i), counts[i] >= share(i), counts[i]));
             p.standby = index.map(|index| choices[index]);
             index.into_iter().for_each(|index| counts[index] += 1);
         }
@@ -157,7 +147,7 @@ mod tests {
     }
 
     fn changes(cluster: &ClusterState, health: &[Health]) -> Vec<Placement> {
-        plan(cluster, health, &vec![0; health.len()], &mut Moves::default(), SteadyTime::ZERO)
+        plan(cluster, health, &mut Moves::default(), SteadyTime::ZERO)
     }
 
     /// Moves finish at once.
@@ -169,10 +159,10 @@ mod tests {
     }
 
     /// Each node's shards once nothing more changes.
-    fn settle(cluster: &mut ClusterState, health: &[Health], shed: &[usize]) -> Vec<usize> {
+    fn settle(cluster: &mut ClusterState, health: &[Health]) -> Vec<usize> {
         let moves = &mut Moves::default();
         for _ in 0..24 {
-            let changes = plan(cluster, health, shed, moves, SteadyTime::ZERO);
+            let changes = plan(cluster, health, moves, SteadyTime::ZERO);
             if changes.is_empty() {
                 return cluster.shard_counts();
             }
@@ -203,7 +193,7 @@ mod tests {
     fn the_shards_of_a_failed_node_go_to_their_standbys_and_no_others_move() {
         let before = placed("abc", &[Healthy; 3]);
         let mut after = before.clone();
-        assert_eq!(settle(&mut after, &[Gone, Stable, Stable], &[0; 3]), [0, 12, 12]);
+        assert_eq!(settle(&mut after, &[Gone, Stable, Stable]), [0, 12, 12]);
         for ((_, old), (_, new)) in before.shards().zip(after.shards()) {
             assert_eq!(new.owner, if old.owner == Some(NodeId(0)) { old.standby } else { old.owner });
             assert_ne!(new.standby, Some(NodeId(0)));
@@ -213,13 +203,13 @@ mod tests {
     #[test]
     fn a_standby_takes_no_more_than_its_share_of_a_failed_node() {
         let mut cluster = placed("aaab", &[Healthy; 4]);
-        assert_eq!(settle(&mut cluster, &[Gone, Healthy, Healthy, Healthy], &[0; 4]), [0, 8, 8, 8]);
+        assert_eq!(settle(&mut cluster, &[Gone, Healthy, Healthy, Healthy]), [0, 8, 8, 8]);
     }
 
     #[test]
     fn a_suspect_node_keeps_its_shards_and_gets_no_more() {
         let mut cluster = placed("abc", &[Healthy; 3]);
-        assert_eq!(settle(&mut cluster, &[Gone, Suspect, Stable], &[0; 3]), [0, 8, 16]);
+        assert_eq!(settle(&mut cluster, &[Gone, Suspect, Stable]), [0, 8, 16]);
     }
 
     #[test]
@@ -228,7 +218,7 @@ mod tests {
         let moves = |changes: Vec<Placement>| changes.iter().filter(|p| p.moving_to.is_some()).count();
         assert_eq!(moves(changes(&cluster, &[Stable, Stable, Healthy])), 0);
         assert_eq!(moves(changes(&cluster, &[Stable; 3])), 3);
-        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [8; 3]);
+        assert_eq!(settle(&mut cluster, &[Stable; 3]), [8; 3]);
     }
 
     /// Every shard gets a delta of 100 MB on its owner and standby, and keeps its last three.
@@ -253,7 +243,7 @@ mod tests {
         let mut hand_overs = Vec::new();
         for second in 0..200 {
             let now = SteadyTime::from_micros(second * SECOND);
-            let changes = plan(&cluster, &[Stable; 4], &[0; 4], &mut moves, now);
+            let changes = plan(&cluster, &[Stable; 4], &mut moves, now);
             for change in changes.iter().filter(|change| change.moving_to.is_some()) {
                 let chain = cluster.shard(change.shard).chain.iter();
                 hand_overs.push((second, chain.filter(|d| !d.object.holders.contains(&NodeId(3))).count()));
@@ -292,14 +282,21 @@ mod tests {
     fn a_draining_node_ends_up_as_neither_owner_nor_standby() {
         let mut cluster = placed("abc", &[Healthy; 3]);
         Arc::make_mut(&mut cluster.members[1]).membership = Membership::Draining;
-        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [12, 0, 12]);
+        assert_eq!(settle(&mut cluster, &[Stable; 3]), [12, 0, 12]);
         assert!(cluster.shards().all(|(_, shard)| shard.standby != Some(NodeId(1))));
     }
 
     #[test]
-    fn a_node_that_sheds_load_has_that_many_shards_fewer() {
-        let mut cluster = placed("abc", &[Healthy; 3]);
-        assert_eq!(settle(&mut cluster, &[Stable; 3], &[3, 0, 0]), [6, 9, 9]);
+    fn a_slow_node_has_its_share_of_shards_and_standbys_also_after_a_failover() {
+        let mut cluster = placed("abcd", &[Healthy; 4]);
+        Arc::make_mut(&mut cluster.members[0]).capacity = 43;
+        assert_eq!(settle(&mut cluster, &[Stable; 4]), [3, 7, 7, 7]);
+        let standbys =
+            |node| cluster.shards().filter(|(_, shard)| shard.standby == Some(NodeId(node))).count();
+        assert!(standbys(0) <= standbys(1));
+        let changes = changes(&cluster, &[Healthy, Healthy, Healthy, Gone]);
+        apply(&mut cluster, &changes);
+        assert!(cluster.shard_counts()[0] <= 5, "{:?}", cluster.shard_counts());
     }
 
     #[test]
@@ -308,8 +305,8 @@ mod tests {
         for node in [1, 2] {
             Arc::make_mut(&mut cluster.members[node]).membership = Membership::Draining;
         }
-        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [24, 0, 0]);
-        assert_eq!(settle(&mut cluster, &[Gone, Stable, Stable], &[0; 3]), [0, 12, 12]);
-        assert_eq!(settle(&mut cluster, &[Stable; 3], &[0; 3]), [24, 0, 0]);
+        assert_eq!(settle(&mut cluster, &[Stable; 3]), [24, 0, 0]);
+        assert_eq!(settle(&mut cluster, &[Gone, Stable, Stable]), [0, 12, 12]);
+        assert_eq!(settle(&mut cluster, &[Stable; 3]), [24, 0, 0]);
     }
 }

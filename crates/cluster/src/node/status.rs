@@ -62,6 +62,8 @@ impl Node {
             drained: census.is_drained(node),
             shards: counts[node.index()],
             load: self.controller.fresh_report(node, now).map(|report| report.load),
+            usage: self.controller.fresh_report(node, now).and_then(|report| report.usage),
+            capacity_percent: member.capacity,
             clock_error_us: self.clocks.error_us(cluster, node, now),
             long_step: self
                 .controller

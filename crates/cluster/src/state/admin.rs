@@ -184,6 +184,7 @@ impl ClusterState {
                 last_commit: 0,
                 outbox: BTreeMap::new(),
                 admitted: false,
+                capacity: super::FULL_CAPACITY,
             }));
         }
     }

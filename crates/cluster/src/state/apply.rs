@@ -46,6 +46,12 @@ impl ClusterState {
                     self.placed_version = self.version;
                 }
             }
+            Command::Rate { placed_version, capacities } => {
+                if *placed_version == self.placed_version {
+                    capacities.iter().for_each(|&(node, capacity)| self.member_mut(node).capacity = capacity);
+                    self.placed_version = self.version;
+                }
+            }
             Command::Taps { seen_version, changes } => {
                 changes.iter().for_each(|&(tap, change)| self.change_tap(tap, *seen_version, change))
             }

@@ -82,6 +82,11 @@ pub enum Command {
         whole: BTreeSet<ShardId>,
         gaps: BTreeMap<TapId, Spans>,
     },
+    /// The leader changes nodes' [capacities](super::Member::capacity), unless `placed_version` is out of date.
+    Rate {
+        placed_version: u64,
+        capacities: Vec<(NodeId, u8)>,
+    },
 }
 
 impl Command {

@@ -42,13 +42,15 @@ pub use tap::{Feed, Tap};
 
 use crate::settings::Layout;
 
+pub const FULL_CAPACITY: u8 = 100;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClusterState {
     pub layout: Layout,
     pub settings: Settings,
     /// The number of commands applied.
     pub version: u64,
-    /// The version at which a node last came or went or a shard changed hands.
+    /// The version at which a node last came, went or was rated, or a shard changed hands.
     pub placed_version: u64,
     /// Only ever appended to.
     pub members: Vec<Arc<Member>>,
@@ -83,6 +85,8 @@ pub struct Member {
     pub outbox: BTreeMap<ObjectId, Arc<OutboxFile>>,
     /// Whether it may be given shards: every live tap has reached it at its address, or the operator has said so.
     pub admitted: bool,
+    /// How much it can carry, in percent of a typical node. Shards and standbys are placed in this proportion.
+    pub capacity: u8,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -109,6 +109,7 @@ impl Member {
             last_commit: self.last_commit,
             outbox: self.outbox.clone(),
             admitted: true,
+            capacity: super::FULL_CAPACITY,
         }
     }
 }

@@ -1,0 +1,160 @@
+//! Rates how much each node can carry, from how busy its workers and its link are.
+//!
+//! A node keeps a full share of the shards until it has used up a third of the spare time that a typical node has. Beyond
+//! that its share is cut to what keeps it there. So nothing moves at light load or when all nodes are alike, and a
+//! slow node is relieved before it falls behind. The ratings are part of the cluster state, which a new leader inherits.
+
+use std::collections::BTreeMap;
+
+use crosstap_protocol::ids::NodeId;
+use crosstap_protocol::messages::{Report, Usage};
+use crosstap_timing::{RAISE_CAPACITY_US, SteadyTime, USAGE_WINDOW_US};
+
+use crate::state::{ClusterState, FULL_CAPACITY};
+
+/// A node needs some shards to show that it has recovered.
+const LEAST_CAPACITY: u8 = 10;
+/// A smaller change is not worth the moves, unless it restores a full share.
+const LEAST_CHANGE_ONE_IN: u8 = 10;
+
+#[derive(Default)]
+pub struct Capacities {
+    /// The nodes whose measurements disagree with their rating.
+    doubts: BTreeMap<NodeId, Doubt>,
+}
+
+struct Doubt {
+    since: SteadyTime,
+    /// The measurement since then that is nearest to the rating.
+    nearest: u8,
+    rating: u8,
+}
+
+impl Capacities {
+    /// The ratings that should change.
+    pub fn review(
+        &mut self,
+        cluster: &ClusterState,
+        reports: &[(NodeId, &Report)],
+        now: SteadyTime,
+    ) -> Vec<(NodeId, u8)> {
+        // One bad window may be a hiccup, so a second one has to agree.
+        let lower_after_us = cluster.layout.step_us.max(USAGE_WINDOW_US) + USAGE_WINDOW_US;
+        let (mut earlier, mut changes) = (std::mem::take(&mut self.doubts), Vec::new());
+        for (node, measured) in measure(cluster, reports) {
+            let rating = cluster.member(node).capacity;
+            let least_change =
+                if measured == FULL_CAPACITY { 1 } else { rating.div_ceil(LEAST_CHANGE_ONE_IN) };
+            if measured.abs_diff(rating) < least_change {
+                continue;
+            }
+            let is_lower = measured < rating;
+            let doubt = earlier
+                .remove(&node)
+                .filter(|doubt| doubt.rating == rating && (doubt.nearest < rating) == is_lower);
+            let mut doubt = doubt.unwrap_or(Doubt { since: now, nearest: measured, rating });
+            doubt.nearest = std::cmp::min_by_key(doubt.nearest, measured, |value| value.abs_diff(rating));
+            if now >= doubt.since + if is_lower { lower_after_us } else { RAISE_CAPACITY_US } {
+                changes.push((node, doubt.nearest));
+            }
+            self.doubts.insert(node, doubt);
+        }
+        changes
+    }
+}
+
+/// The capacity that each report shows. A node without shards, or with only recorded traffic, is taken to be sound.
+fn measure(cluster: &ClusterState, reports: &[(NodeId, &Report)]) -> Vec<(NodeId, u8)> {
+    let owners = reports.iter().filter(|(_, report)| report.usage.is_some());
+    let rated: u64 = owners.clone().map(|&(node, _)| u64::from(cluster.member(node).capacity)).sum();
+    let all_shards: u64 = owners.clone().map(|(_, report)| report.shards as u64).sum();
+    let mut measured: Vec<_> = reports.iter().map(|&(node, _)| (node, FULL_CAPACITY)).collect();
+    if !cluster.has_live_tap() {
+        return measured;
+    }
+    for percent_of in [|usage: Usage| usage.workers_percent, |usage: Usage| usage.link_percent] {
+        // How busy a node would be with the shards of one that has full capacity.
+        let at_full_share = |report: &Report| {
+            let scale = report.shards as u64 * rated;
+            (percent_of(report.usage?) * all_shards * u64::from(FULL_CAPACITY)).checked_div(scale)
+        };
+        let mut all: Vec<_> = owners.clone().filter_map(|(_, report)| at_full_share(report)).collect();
+        all.sort_unstable();
+        // The lower median, so that one of two nodes can be slow.
+        let Some(&typical) = all.get(all.len().saturating_sub(1) / 2) else { break };
+        let allowed = typical + 100u64.saturating_sub(typical) / 3;
+        for ((_, capacity), (_, report)) in measured.iter_mut().zip(reports) {
+            if let Some(busy) = at_full_share(report).filter(|&busy| busy > allowed) {
+                *capacity =
+                    ((u64::from(FULL_CAPACITY) * allowed / busy) as u8).clamp(LEAST_CAPACITY, *capacity);
+            }
+        }
+    }
+    measured
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use crosstap_timing::SECOND;
+
+    use super::*;
+    use crate::state::Command;
+
+    /// Two nodes, whose shards follow their ratings at once.
+    struct Pair(ClusterState, Capacities);
+
+    impl Pair {
+        fn new() -> Pair {
+            Pair(ClusterState::sample(&[SECOND; 2]), Capacities::default())
+        }
+
+        /// `busy` says how busy a full share keeps each. Gives the ratings in the end.
+        fn play(&mut self, seconds: Range<u64>, busy: [u64; 2]) -> [u8; 2] {
+            let ratings = |cluster: &ClusterState| [0, 1].map(|node| cluster.members[node].capacity);
+            for second in seconds {
+                let reports = [0, 1].map(|node| {
+                    let shards = ratings(&self.0)[node];
+                    let usage =
+                        Usage { workers_percent: busy[node] * u64::from(shards) / 100, link_percent: 0 };
+                    Report { shards: shards.into(), usage: Some(usage), ..Report::default() }
+                });
+                let reports: Vec<_> = NodeId::all().zip(&reports).collect();
+                let capacities = self.1.review(&self.0, &reports, SteadyTime::from_micros(second * SECOND));
+                self.0.apply(&Command::Rate { placed_version: self.0.placed_version, capacities });
+            }
+            ratings(&self.0)
+        }
+    }
+
+    #[test]
+    fn nothing_changes_at_light_load_or_when_all_are_equally_busy() {
+        for busy in [[30, 3], [60, 50], [95, 95], [150, 150]] {
+            assert_eq!(Pair::new().play(0..60, busy), [100, 100], "{busy:?}");
+        }
+    }
+
+    #[test]
+    fn a_slow_node_is_rated_down_before_it_is_overloaded_and_then_left_alone() {
+        let mut pair = Pair::new();
+        assert_eq!(pair.play(0..5, [80, 40]), [75, 100]);
+        assert_eq!(pair.play(5..300, [80, 40]), [75, 100]);
+    }
+
+    #[test]
+    fn one_bad_window_changes_nothing() {
+        let mut pair = Pair::new();
+        pair.play(0..3, [300, 40]);
+        assert_eq!(pair.play(3..9, [40, 40]), [100, 100]);
+    }
+
+    #[test]
+    fn a_new_leader_keeps_the_rating_until_the_node_has_been_well_for_long() {
+        let mut pair = Pair::new();
+        pair.play(0..5, [200, 40]);
+        pair.1 = Capacities::default();
+        assert_eq!(pair.play(5..24, [40, 40]), [30, 100]);
+        assert_eq!(pair.play(24..27, [40, 40]), [100, 100]);
+    }
+}
