@@ -26,7 +26,12 @@ fn read(reader: &mut StepReader, batch: &mut SegmentBatch, step: Range<u64>, sli
                     own.extend(segments);
                     own.sort_by_key(|(_, segment)| segment.time_us);
                 }
-                KeyPackets::Lanes(mut lanes) => lanes.drain(|packet| own.push(packet)),
+                KeyPackets::Lanes(mut lanes) => {
+                    while let Some(lane) = lanes.next_lane() {
+                        own.push(lanes.front(lane));
+                        lanes.drop_front(lane);
+                    }
+                }
             }
         }
     });
