@@ -16,7 +16,7 @@ const LONGEST_STRIDE: u64 = 61;
 pub struct TcpDepths {
     frames: u64,
     least: Option<u8>,
-    /// About how many frames have TCP inside so many tunnels.
+    /// About how many frames have TCP inside so many tunnels. Those in none are not all counted.
     by_depth: [u64; DEEPEST as usize + 1],
     pub tunnels: BusiestTunnels,
 }
@@ -59,18 +59,24 @@ impl DepthFinder {
         self.depths.frames += 1;
         match self.left.checked_sub(1) {
             Some(left) => self.left = left,
-            None => self.look_into(parser, frame),
+            // Rebuilding the frame here lets the caller keep it in registers.
+            None => self.look_into(parser, &Frame { data: frame.data, ..frame }),
         }
     }
 
     #[inline(never)]
-    fn look_into(&mut self, parser: &mut Parser, frame: Frame<'_>) {
+    fn look_into(&mut self, parser: &mut Parser, frame: &Frame<'_>) {
         let (depths, frames) = (&mut self.depths, self.passed + 1);
         if tunnel_ends().is_some() {
             self.left = u64::MAX;
             return;
         }
-        if matches!(parser.walk_into(&frame, &mut Default::default()), Ok(()) | Err(Skip::Tunnel)) {
+        // More plain TCP changes nothing, and the quick parser recognises it.
+        let is_news = match depths.least {
+            Some(0) => parser.parse_into(frame, &mut Default::default()) == Err(Skip::Tunnel),
+            _ => matches!(parser.walk_into(frame, &mut Default::default()), Ok(()) | Err(Skip::Tunnel)),
+        };
+        if is_news {
             let way = parser.way();
             depths.by_depth[usize::from(way.depth().min(DEEPEST))] += frames;
             let depth = way.depth() + u8::from(way.is_mobile);
