@@ -155,8 +155,11 @@ impl Marks {
         // Beside a gap, a tap of its own among the missing would read as having had that gap, and reports would
         // leave the record out.
         let spares_own = reasons.names_gaps() && !record.lacks_bytes();
-        let mut missing = gaps.to_vec();
-        missing.extend(self.unwatched.taps(&exposure()).filter(|tap| !(spares_own && is_own(tap))));
+        let mut missing = self.unwatched.taps(&exposure());
+        if spares_own {
+            missing.retain(|tap| !is_own(tap));
+        }
+        missing.extend_from_slice(gaps);
         missing.sort_unstable();
         missing.dedup();
         reasons.insert(PartialReason::Unwatched);

@@ -75,10 +75,16 @@ impl Unwatched {
     }
 
     /// The taps that may have missed packets of a record.
-    pub fn taps<'a>(&'a self, record: &'a Exposure) -> impl Iterator<Item = TapId> + 'a {
-        self.spans.0.iter().flat_map(move |run| {
-            run.by_tap.iter().filter(move |(_, span)| self.exceeds(run, span, record)).map(|&(tap, _)| tap)
-        })
+    pub fn taps(&self, record: &Exposure) -> Vec<TapId> {
+        let Some(run) = self.spans.0.as_deref() else { return Vec::new() };
+        // Most records of a short run name most taps, so the list starts with room for all.
+        let (mut taps, mut len) = (vec![0; run.by_tap.len()], 0);
+        for (tap, span) in &run.by_tap {
+            taps[len] = *tap;
+            len += usize::from(self.exceeds(run, span, record));
+        }
+        taps.truncate(len);
+        taps
     }
 
     /// When the last capture began, if it did so too late for clocks to explain.
