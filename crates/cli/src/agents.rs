@@ -105,11 +105,11 @@ pub fn entries(files: &Grouped) -> anyhow::Result<Vec<TapEntry>> {
 
 /// Those taps with their traffic, for the cluster of `config`.
 pub fn record(files: Grouped, config: &Config) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
-    let (entries, recordings) = (entries(&files)?, Recording::aligned(files, config)?);
+    let entries = entries(&files)?;
     if entries.len() >= MANY_TAPS {
         crosstap_memory::use_huge_pages(false)?;
     }
-    Ok(entries.into_iter().zip(recordings).collect())
+    Ok(entries.into_iter().zip(Recording::aligned(files, config)?).collect())
 }
 
 /// Every tap of `profile`.

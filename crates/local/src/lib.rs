@@ -67,6 +67,16 @@ impl LocalCluster {
     pub fn create(
         dir: &Path,
         nodes: usize,
+        settings: Config,
+        launch: &Launch,
+    ) -> anyhow::Result<LocalCluster> {
+        LocalCluster::launch(dir, nodes, settings, launch)?.serving()
+    }
+
+    /// [`create`](Self::create) without the wait, for a caller that has work to do before it calls [`serving`](Self::serving).
+    pub fn launch(
+        dir: &Path,
+        nodes: usize,
         mut settings: Config,
         launch: &Launch,
     ) -> anyhow::Result<LocalCluster> {
@@ -99,7 +109,7 @@ impl LocalCluster {
     /// Starts the cluster in `dir` again, and waits until it serves.
     pub fn resume(dir: &Path, launch: &Launch) -> anyhow::Result<LocalCluster> {
         ensure!(LocalCluster::exists(dir), "{} holds no local cluster", dir.display());
-        LocalCluster::start(dir, launch, Vec::new())
+        LocalCluster::start(dir, launch, Vec::new())?.serving()
     }
 
     fn start(dir: &Path, launch: &Launch, ports: Vec<TcpSocket>) -> anyhow::Result<LocalCluster> {
@@ -126,7 +136,7 @@ impl LocalCluster {
             Process::spawn("node", name, command, config.dir.join(format!("{name}.log")))
         };
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let mut cluster = LocalCluster {
+        Ok(LocalCluster {
             admin: AdminClient::new(&config)?,
             nodes: config.nodes.iter().map(start_node).collect::<Result<_, _>>()?,
             survives_failures: false,
@@ -134,10 +144,14 @@ impl LocalCluster {
             runtime,
             _ports: ports,
             _lock: lock,
-        };
+        })
+    }
+
+    /// Waits until every node is up and the cluster serves.
+    pub fn serving(mut self) -> anyhow::Result<LocalCluster> {
         let serves = |status: &Status| status.ready && status.nodes.iter().all(|node| node.up);
-        cluster.wait_for("start serving", STARTUP, serves)?;
-        Ok(cluster)
+        self.wait_for("start serving", STARTUP, serves)?;
+        Ok(self)
     }
 
     /// What `--config` takes.

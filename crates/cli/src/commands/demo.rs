@@ -77,11 +77,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .keep(),
     };
     let launch = args.memory.launch()?;
-    let mut cluster = LocalCluster::create(&dir, args.nodes, settings, &launch)?;
-    cluster.survives_failures = true;
+    let cluster = LocalCluster::launch(&dir, args.nodes, settings, &launch)?;
+    // The files are read while the nodes elect their leader.
     if let Some(files) = files {
         recordings = agents::record(files, &cluster.config)?;
     }
+    let mut cluster = cluster.serving()?;
+    cluster.survives_failures = true;
     eprintln!(
         "Started {} node processes in {}. Feeding them from {}.",
         args.nodes,
