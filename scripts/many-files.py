@@ -4,8 +4,8 @@
     scripts/many-files.py LAB-FOLDER CROSSTAP [OTHER-CROSSTAP]...
 
 LAB-FOLDER has a folder for each scenario, with tap-*.pcap[.gz] and truth.csv. Each set of files is made of copies
-of the scenarios, and each copy has server addresses of its own. It prints the median CPU seconds, and the speed as a
-multiple of the first build's. It fails unless every run counts every connection and every packet.
+of the scenarios, and each copy has server addresses of its own. It prints the median seconds of CPU and on the clock,
+and each speed as a multiple of the first build's. It fails unless every run counts every connection and packet.
 """
 
 import argparse
@@ -19,6 +19,7 @@ import struct
 import subprocess
 import sys
 import tempfile
+import time
 import zlib
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -46,6 +47,7 @@ SHAPES = {
     "whole": Shape(70, by_flow=False, spread_s=0, gzip=False),
     "whole-gzip": Shape(70, by_flow=False, spread_s=0, gzip=True),
     "small": Shape(70, by_flow=True, spread_s=0, gzip=False),
+    "medium": Shape(200, by_flow=True, spread_s=20, gzip=False),
     "large": Shape(700, by_flow=True, spread_s=20, gzip=False),
     "large-gzip": Shape(700, by_flow=True, spread_s=20, gzip=True),
 }
@@ -99,9 +101,9 @@ def make(scenarios: list[Scenario], shape: Shape, random: Random, folder: Path) 
         for tap, frames in enumerate(scenario.taps):
             for frame in frames:
                 # Big-endian for now, so that the records sort by time.
-                time = struct.pack(">2I", *divmod(frame.time_ns + shift_ns, 10**9))
+                stamp = struct.pack(">2I", *divmod(frame.time_ns + shift_ns, 10**9))
                 file = routes[frame.flow % len(routes)] if shape.by_flow else 2 * copy + tap
-                files[file].append(b"".join((time, frame.before, copy.to_bytes(2), frame.after)))
+                files[file].append(b"".join((stamp, frame.before, copy.to_bytes(2), frame.after)))
     folder.mkdir(parents=True)
     for tap, records in enumerate(files):
         records.sort(key=lambda record: record[:8])
@@ -111,19 +113,19 @@ def make(scenarios: list[Scenario], shape: Shape, random: Random, folder: Path) 
     return f"{connections} {sum(map(len, files))}"
 
 
-def cpu_seconds(crosstap: str, command: str, files: list[Path], out: Path, expected: str) -> float:
+def seconds(crosstap: str, command: str, files: list[Path], out: Path, expected: str) -> dict[str, float]:
     arguments = [crosstap, command, *files, "--out" if command == "analyze" else "--dir", out]
-    before = resource.getrusage(resource.RUSAGE_CHILDREN)
+    before, began = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
     run = subprocess.run(
         list(map(str, arguments)), check=False, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
     )
-    after = resource.getrusage(resource.RUSAGE_CHILDREN)
+    after, ended = resource.getrusage(resource.RUSAGE_CHILDREN), time.monotonic()
     connections, packets = expected.split()
     counts = rf"counted {packets}\n{connections} records|{connections} connections from {packets} packets"
     if run.returncode != 0 or not re.search(counts, run.stdout):
         sys.exit(f"{run.stdout}\n{crosstap} {command} should count {connections} connections and {packets} packets")
     shutil.rmtree(out)
-    return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
+    return {"CPU": after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime, "wall": ended - began}
 
 
 def main() -> None:
@@ -147,9 +149,11 @@ def main() -> None:
             print("{}: {} connections, {} packets".format(name, *expected.split()))
             for command in args.commands:
                 out = Path(scratch) / "out"
-                runs = [[cpu_seconds(b, command, files, out, expected) for b in args.builds] for _ in range(args.runs)]
-                medians = [statistics.median(seconds) for seconds in zip(*runs)]
-                print(f"  {command:8}", *(f"{s:7.2f} s {medians[0] / s:5.2f}x" for s in medians), flush=True)
+                runs = [[seconds(b, command, files, out, expected) for b in args.builds] for _ in range(args.runs)]
+                for kind in ("CPU", "wall"):
+                    medians = [statistics.median(run[kind] for run in of_build) for of_build in zip(*runs)]
+                    cells = (f"{s:7.2f} s {medians[0] / s:5.2f}x" for s in medians)
+                    print(f"  {command:8} {kind:4}", *cells, flush=True)
             if not args.keep:
                 shutil.rmtree(folder)
 
