@@ -3,8 +3,9 @@
 use std::io::Read;
 use std::ops::Range;
 
-use crosstap_packet::{DepthFinder, Frame, Parser, TcpDepths};
+use crosstap_packet::{DepthFinder, Parser, TcpDepths};
 
+use crate::bookmarks::Bookmarks;
 use crate::order::{Order, OrderFinder};
 use crate::records::{Record, Records, Stated, When};
 use crate::timeline::JUMP_US;
@@ -28,6 +29,7 @@ pub struct Contents {
     pub ends_cleanly: bool,
     /// Its compression is damaged, so that any of its frames may be wrong.
     pub is_corrupt: bool,
+    bookmarks: Bookmarks,
 }
 
 /// Frames that were dropped at some time within a span of timestamps, as statistics report, or a frame of one of
@@ -58,11 +60,27 @@ struct Seen {
     has_stepped_back: bool,
     /// The place in [`Contents::dropped`] of the last drops that a frame reported.
     last_drops: Option<usize>,
+    long_fractions: u64,
 }
 
 impl Seen {
+    /// Takes the `first` record, and the buffered ones after it until one is of another interface.
+    #[inline(never)]
+    fn add_own(&mut self, first: &Record, records: &mut Records, parser: &mut Parser) {
+        self.add(first, records.take(first), parser);
+        let mut buffered = records.all_buffered();
+        while let Some(record) = buffered.front()
+            && record.interface == first.interface
+        {
+            self.add(&record, buffered.take(&record), parser);
+        }
+    }
+
     #[inline(always)]
-    fn add(&mut self, record: &Record) {
+    fn add(&mut self, record: &Record, data: &[u8], parser: &mut Parser) {
+        self.depth.add(parser, record.frame(data));
+        self.order.add(record.frame(data));
+        self.long_fractions += u64::from(record.has_long_fraction);
         if let Some(time_us) = record.time_us {
             self.has_stepped_back |= time_us + JUMP_US < self.last_us;
             self.since_us.get_or_insert(time_us);
@@ -123,22 +141,33 @@ impl Seen {
     }
 }
 
+/// Takes the `first` record and the buffered ones after it, each for its own interface and for `all`.
+#[inline(never)]
+fn add_mixed(
+    seen: &mut [Seen],
+    all: &mut OrderFinder,
+    first: &Record,
+    records: &mut Records,
+    parser: &mut Parser,
+) {
+    let data = records.take(first);
+    seen[first.interface as usize].add(first, data, parser);
+    all.add(first.frame(data));
+    let mut buffered = records.all_buffered();
+    while let Some(record) = buffered.front() {
+        let data = buffered.take(&record);
+        seen[record.interface as usize].add(&record, data, parser);
+        all.add(record.frame(data));
+    }
+}
+
 impl Contents {
     /// Reads all of a capture. A fault after the header only ends the search.
     pub fn read(reader: Box<dyn Read + Send>) -> Result<Contents, Fault> {
         let (mut records, mut contents) = (Records::new(reader)?, Contents::default());
-        let (mut seen, mut all, mut long_fractions) = (Vec::<Seen>::new(), OrderFinder::default(), 0);
-        let mut parser = Parser::to_depth(0);
-        let mut add = |seen: &mut [Seen], record: &Record, data: &[u8]| {
-            let (seen, &Record { time_us, link_type, wire_len, .. }) =
-                (&mut seen[record.interface as usize], record);
-            let is_tcp = || Parser::default().parse(&Frame { time_us: 0, link_type, wire_len, data }).is_ok();
-            seen.add(record);
-            seen.depth.add(&mut parser, Frame { time_us: time_us.unwrap_or(0), link_type, wire_len, data });
-            seen.order.add(time_us, data.len(), is_tcp);
-            all.add(time_us, data.len(), is_tcp);
-            long_fractions += u64::from(record.has_long_fraction);
-        };
+        let (mut seen, mut parser) = (Vec::<Seen>::new(), Parser::to_depth(0));
+        // The order of all frames is that of the first interface's, until another has one.
+        let (mut first_interface, mut all) = (None, None::<OrderFinder>);
         loop {
             let found = records.seek();
             seen.resize(records.interfaces().count(), Seen::default());
@@ -165,12 +194,18 @@ impl Contents {
                 let interface = records.interfaces().label(record.interface);
                 seen[record.interface as usize].add_drops(&record, interface, &mut contents.dropped);
             }
-            add(&mut seen, &record, records.take(&record));
-            let mut buffered = records.all_buffered();
-            while let Some(record) = buffered.front() {
-                add(&mut seen, &record, buffered.take(&record));
+            contents.bookmarks.offer(record.time_us.unwrap_or(0), records.offset(), records.blocks());
+            let first = *first_interface.get_or_insert(record.interface);
+            if record.interface == first && all.is_none() {
+                seen[first as usize].add_own(&record, &mut records, &mut parser);
+            } else {
+                let all = all.get_or_insert_with(|| seen[first as usize].order.clone());
+                add_mixed(&mut seen, all, &record, &mut records, &mut parser);
             }
         }
+        let all = all.as_ref().or(first_interface.map(|first| &seen[first as usize].order));
+        contents.order = all.map_or_else(Order::default, |all| all.order);
+        let long_fractions: u64 = seen.iter().map(|seen| seen.long_fractions).sum();
         contents.stated_us = (0..)
             .zip(&seen)
             .map(|(number, seen)| seen.believe(records.interfaces().stated(number)))
@@ -179,8 +214,13 @@ impl Contents {
         let labels = (0..).map(|number| records.interfaces().label(number));
         contents.interfaces =
             seen.into_iter().zip(labels).map(|(seen, label)| (label, seen.order.order)).collect();
-        contents.order = all.order;
-        if 2 * long_fractions > all.order.frames { Err(Fault::WrongUnit) } else { Ok(contents) }
+        if 2 * long_fractions > contents.order.frames { Err(Fault::WrongUnit) } else { Ok(contents) }
+    }
+
+    /// Bytes of the decompressed stream that can be left out without changing any frame from `time_us` on, or its time.
+    /// There are none if any time needs a repair, since that depends on the frames before it.
+    pub fn bytes_before(&self, time_us: u64) -> Option<Range<u64>> {
+        self.bookmarks.bytes_before(time_us).filter(|_| self.order.is_perfect())
     }
 
     /// The numbers of those of `interfaces` that have frames.

@@ -1,5 +1,6 @@
 //! Reads frames from capture files, pipes and network interfaces.
 
+mod bookmarks;
 mod burst;
 mod clock_step;
 mod contents;

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crosstap_packet::{Frame, Parser};
+
 use crate::sorter::{MAX_HELD_BYTES, held_bytes};
 use crate::timeline::JUMP_US;
 
@@ -23,10 +25,18 @@ pub struct Order {
     pub middle_us: u64,
     /// What a sorter must hold to put every frame in its place. Zero if they are all in order.
     pub late_bytes: usize,
+    /// The most by which a frame raised the highest timestamp.
+    pub longest_silence_us: u64,
     leaps_back: u64,
+    lacks_stamps: bool,
 }
 
 impl Order {
+    /// Whether every frame has a timestamp, and none is before an earlier frame's. Then no time needs a repair.
+    pub fn is_perfect(&self) -> bool {
+        self.late_bytes == 0 && !self.lacks_stamps
+    }
+
     /// Whether frames are stamped by clocks that are too far apart for sorting, so that no one time line fits them.
     pub fn has_two_clocks(&self) -> bool {
         self.leaps_back >= MIN_TURNS.max(self.frames / FRAMES_PER_TURN)
@@ -48,19 +58,26 @@ pub(crate) struct OrderFinder {
 }
 
 impl OrderFinder {
+    /// A frame without a timestamp has time zero.
     #[inline(always)]
-    pub fn add(&mut self, time_us: Option<u64>, len: usize, is_tcp: impl FnOnce() -> bool) {
+    pub fn add(&mut self, Frame { time_us, link_type, wire_len, data }: Frame) {
         if self.bytes >= self.next_mark_bytes {
             self.mark();
         }
-        (self.order.frames, self.bytes) = (self.order.frames + 1, self.bytes + held_bytes(len));
-        let Some(time_us) = time_us.filter(|&time_us| time_us > 0) else { return };
+        (self.order.frames, self.bytes) = (self.order.frames + 1, self.bytes + held_bytes(data.len()));
+        if time_us == 0 {
+            self.order.lacks_stamps = true;
+            return;
+        }
         if self.order.frames & self.sample_mask == 0 {
             self.sample(time_us);
         }
         if time_us < self.order.last_us {
             self.add_late(time_us);
-            self.order.leaps_back += u64::from(time_us + JUMP_US < self.previous_us && is_tcp());
+            self.order.leaps_back +=
+                u64::from(time_us + JUMP_US < self.previous_us && is_tcp(link_type, wire_len, data));
+        } else if time_us - self.order.last_us > self.order.longest_silence_us && self.order.last_us > 0 {
+            self.order.longest_silence_us = time_us - self.order.last_us;
         }
         (self.order.last_us, self.previous_us) = (self.order.last_us.max(time_us), time_us);
     }
@@ -84,9 +101,16 @@ impl OrderFinder {
         }
     }
 
+    #[cold]
     fn add_late(&mut self, time_us: u64) {
         let earlier = self.marks.partition_point(|&(last_us, _)| last_us <= time_us);
         let (_, since_bytes) = self.marks[earlier.saturating_sub(1)];
         self.order.late_bytes = self.order.late_bytes.max(self.bytes - since_bytes).min(MAX_HELD_BYTES);
     }
+}
+
+/// Taking a frame's fields one by one lets the caller keep them in registers.
+#[cold]
+fn is_tcp(link_type: u16, wire_len: u32, data: &[u8]) -> bool {
+    Parser::default().parse(&Frame { time_us: 0, link_type, wire_len, data }).is_ok()
 }

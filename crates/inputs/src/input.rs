@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
-use std::io::Read;
+use std::io::{Read, Seek, SeekFrom};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -224,7 +224,22 @@ impl Input {
 
     /// Opens it for a look before the real reading.
     pub fn open_preview(&self, interfaces: &Interfaces) -> Option<CaptureFile> {
-        let reader = self.part(interfaces).or_else(|| self.bytes().ok())?;
+        self.open_preview_from(0, interfaces)
+    }
+
+    /// Its bytes without most of the records from before `from_us`, if it is a file that can be entered in the middle.
+    fn bytes_from(&self, from_us: u64) -> Option<Box<dyn Read + Send>> {
+        let can_seek = self.compression.is_none() && !self.is_pipe();
+        let skipped = self.contents.bytes_before(from_us).filter(|_| can_seek)?;
+        let mut rest = File::open(&self.path).ok()?;
+        rest.seek(SeekFrom::Start(skipped.end)).ok()?;
+        Some(Box::new(self.bytes().ok()?.take(skipped.start).chain(rest.take(self.size_bytes - skipped.end))))
+    }
+
+    /// Opens it for a look that needs no frame from before `from_us`. It may still give some.
+    pub fn open_preview_from(&self, from_us: u64, interfaces: &Interfaces) -> Option<CaptureFile> {
+        let reader =
+            self.part(interfaces).or_else(|| self.bytes_from(from_us)).or_else(|| self.bytes().ok())?;
         let mut capture = CaptureFile::sorting("", reader, interfaces.clone()).ok()?;
         capture.expect(self.sorting(interfaces));
         if self.head.starts_calmly {
@@ -292,6 +307,43 @@ impl Input {
 mod tests {
     use super::*;
     use crate::grouping;
+
+    #[test]
+    fn a_look_at_a_later_time_has_all_its_frames_and_few_earlier_ones() {
+        const FRAMES: u32 = 20_000;
+        let pcap = vec![0xa1b2_c3d4, 0x0004_0002, 0, 0, 96, 1];
+        let interface = [1, 20, 1, 0, 20];
+        let pcapng = [&[0x0a0d_0d0a, 28, 0x1a2b_3c4d, 1, u32::MAX, u32::MAX, 28], &interface[..]].concat();
+        let record = |at: u32, micros: u32| [1_700_000_000, micros, 4, 4, at];
+        let block = |at: u32, interface: u32| [6, 36, interface, 400_000, at / 3, 4, 4, at, 36];
+        let blocks = |frames: std::ops::Range<u32>, interface| {
+            Vec::from_iter(frames.flat_map(|at| block(at, interface)))
+        };
+        let in_order = (0..FRAMES).flat_map(|at| record(at, at / 3)).collect();
+        let swapped = (0..FRAMES).flat_map(|at| record(at, at ^ 1)).collect();
+        for (parts, can_skip) in [
+            (vec![pcap.clone(), in_order], true),
+            (vec![pcap, swapped], false),
+            (vec![pcapng.clone(), blocks(0..FRAMES, 0)], true),
+            (vec![pcapng, blocks(0..9, 0), interface.into(), blocks(9..FRAMES, 1)], false),
+        ] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            std::fs::write(&file, Vec::from_iter(parts.concat().into_iter().flat_map(u32::to_le_bytes)))
+                .unwrap();
+            let input = Input::new(None, file.path().into()).unwrap();
+            let frames_from = |from_us| {
+                let mut capture = input.open_preview_from(from_us, &Interfaces::All).unwrap();
+                let next = || capture.next_frame().unwrap().map(|frame| (frame.time_us, frame.data.to_vec()));
+                Vec::from_iter(std::iter::from_fn(next))
+            };
+            let all = frames_from(0);
+            let (from_us, _) = all[FRAMES as usize * 3 / 4];
+            let later = frames_from(from_us);
+            assert_eq!(all.len(), FRAMES as usize);
+            assert!(all.ends_with(&later) && later[0].0 < from_us);
+            assert_eq!(later.len() < all.len() / 2, can_skip);
+        }
+    }
 
     #[test]
     fn the_taps_of_many_interfaces_do_not_each_read_the_file() {

@@ -71,8 +71,10 @@ impl Sample {
         let begun =
             files.partition_point(|file| file.head.first_us.is_some_and(|first_us| first_us < from_us));
         for file in &files[begun.saturating_sub(1)..] {
-            let (mut timed, mut capture) =
-                ((!file.head.lacks_clock).then_some(&mut *sieve), file.open_preview(interfaces));
+            let (mut timed, mut capture) = (
+                (!file.head.lacks_clock).then_some(&mut *sieve),
+                file.open_preview_from(from_us, interfaces),
+            );
             while frames < max_frames
                 && let Some(capture) = &mut capture
                 && let Ok(next) = capture.next_with_repair()

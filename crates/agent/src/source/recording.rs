@@ -9,6 +9,7 @@ use crosstap_config::{Config, Identity};
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped, Pipe};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Batcher, Feed, ParseCounters, Sharding};
+use rayon::prelude::*;
 use siphasher::sip::SipHasher13;
 
 use super::playback::FrameSink;
@@ -75,7 +76,12 @@ impl Recording {
     /// One for each captured tap. They suit only the cluster of `config`, since small files are cut into batches here.
     pub fn aligned(grouped: Grouped, config: &Config) -> anyhow::Result<Vec<Recording>> {
         let (inputs, early) = grouped.align_reading(&IntoBatches(config));
-        inputs.captured.into_iter().zip(early).map(|(tap, early)| Recording::of_capture(tap, early)).collect()
+        inputs
+            .captured
+            .into_par_iter()
+            .zip(early)
+            .map(|(tap, early)| Recording::of_capture(tap, early))
+            .collect()
     }
 
     fn of_capture(tap: CapturedTap, early: Early<Batches>) -> anyhow::Result<Recording> {

@@ -15,16 +15,29 @@ pub(crate) struct Input {
     buffer: Vec<u8>,
     start: usize,
     end: usize,
+    /// How many bytes the reader has given.
+    filled: u64,
 }
 
 impl Input {
     pub fn new(reader: Box<dyn Read + Send>) -> io::Result<Input> {
-        Ok(Input { reader: decompressed(reader)?, buffer: vec![0; BUFFER_BYTES], start: 0, end: 0 })
+        Ok(Input {
+            reader: decompressed(reader)?,
+            buffer: vec![0; BUFFER_BYTES],
+            start: 0,
+            end: 0,
+            filled: 0,
+        })
     }
 
     #[inline]
     pub fn unread(&self) -> &[u8] {
         &self.buffer[self.start..self.end]
+    }
+
+    /// Where in the stream the unread bytes begin.
+    pub fn offset(&self) -> u64 {
+        self.filled - self.unread().len() as u64
     }
 
     #[inline]
@@ -54,6 +67,7 @@ impl Input {
                 result => {
                     let len = result?;
                     self.end += len;
+                    self.filled += len as u64;
                     return Ok(len > 0);
                 }
             }

@@ -11,6 +11,8 @@ mod tests;
 
 use std::io::{self, Read};
 
+use crosstap_packet::Frame;
+
 pub(crate) use self::buffered::Buffered;
 pub(crate) use self::interfaces::{Drops, InterfaceTable, Stated, When};
 pub use self::interfaces::{Listener, Notice};
@@ -40,6 +42,14 @@ pub(crate) struct Record {
     data_len: usize,
     /// With headers and padding.
     len: usize,
+}
+
+impl Record {
+    /// Its frame as it was stamped, or at time zero if it has no timestamp.
+    #[inline(always)]
+    pub fn frame<'a>(&self, data: &'a [u8]) -> Frame<'a> {
+        Frame { time_us: self.time_us.unwrap_or(0), link_type: self.link_type, wire_len: self.wire_len, data }
+    }
 }
 
 /// What stands at the front of the buffer, if not a whole packet record.
@@ -87,6 +97,7 @@ pub(crate) struct Records {
     format: Format,
     frames: u64,
     headers: u64,
+    blocks: u64,
     interfaces: InterfaceTable,
     erf_ports: [Option<u32>; erf::PORTS],
     /// The decompressor has complained.
@@ -118,6 +129,7 @@ impl Records {
             format: Format::Unknown,
             frames: 0,
             headers: 0,
+            blocks: 0,
             interfaces: InterfaceTable::default(),
             erf_ports: [None; erf::PORTS],
             is_corrupt: false,
@@ -168,6 +180,16 @@ impl Records {
     /// How many file and section headers have been read.
     pub fn headers(&self) -> u64 {
         self.headers
+    }
+
+    /// How many things other than records have been read, headers included.
+    pub fn blocks(&self) -> u64 {
+        self.blocks
+    }
+
+    /// Where in the stream the front of the buffer lies.
+    pub fn offset(&self) -> u64 {
+        self.input.offset()
     }
 
     /// The drops reported since the last call. Only [`Records::seek`] finds any, or a record that has any.
@@ -247,7 +269,10 @@ impl Records {
                 Err(other) => Err(other),
             };
             match passed {
-                Ok(len) => _ = self.input.take(len),
+                Ok(len) => {
+                    self.input.take(len);
+                    self.blocks += 1;
+                }
                 Err(Other::Damaged(detail)) => return Err(self.damaged(detail)),
                 Err(_) if self.fill()? => {}
                 Err(_) if self.input.unread().is_empty() => return Ok(None),

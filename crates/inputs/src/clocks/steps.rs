@@ -111,9 +111,26 @@ fn foresee(tap: &CapturedTap) -> Vec<(u64, i64)> {
                 clock.advance(frame, repair, &mut drop);
             }
             steps.extend((clock.offset_us != offset_us).then_some((frame.time_us, clock.offset_us)));
+            clock.pass_burst(&mut capture, |burst| burst.for_each(drop));
         }
     }
     steps
+}
+
+/// False if the first reading has shown that no two frames of `tap` are more than `silence_us` apart.
+fn may_fall_silent(tap: &CapturedTap, silence_us: u64) -> bool {
+    let is_steady = |file: &Arc<Input>| {
+        file.contents.order.is_perfect() && file.contents.order.longest_silence_us <= silence_us
+    };
+    let adjoin = |[earlier, later]: &[Arc<Input>; 2]| {
+        later
+            .head
+            .first_us
+            .is_some_and(|first_us| first_us.wrapping_sub(earlier.contents.order.last_us) <= silence_us)
+    };
+    !(tap.interfaces == Interfaces::All
+        && tap.files.iter().all(is_steady)
+        && tap.files.array_windows().all(adjoin))
 }
 
 impl StepFinder {
@@ -125,11 +142,13 @@ impl StepFinder {
         tolerance_us: i64,
     ) -> Option<StepFinder> {
         let peers: Vec<_> = peers.map(Captures::of).take(MAX_PEERS).collect();
-        let own = (!peers.is_empty() && !sample.is_whole).then(|| Captures::of(tap))?;
+        if peers.is_empty() || sample.is_whole || !may_fall_silent(tap, tolerance_us as u64) {
+            return None;
+        }
         let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us as u64);
         let senders = Senders::default();
         Some(StepFinder {
-            own,
+            own: Captures::of(tap),
             peers,
             tolerance_us,
             shortest_step_us,
