@@ -40,9 +40,16 @@ pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyho
         }
     }));
     let reader = std::thread::spawn(move || {
-        pipe.read(|frame, repair, origin| {
-            reader_slot.lock().as_mut().map(|live| live.handle_frame(frame, repair, origin)).is_some()
-        })
+        pipe.read(
+            |frame, repair, origin| {
+                reader_slot.lock().as_mut().map(|live| live.handle_frame(frame, repair, origin)).is_some()
+            },
+            |burst| {
+                if let Some(live) = &mut *reader_slot.lock() {
+                    live.handle_burst(burst);
+                }
+            },
+        )
     });
     while !reader.is_finished() && shared.sleep(ROUND).is_ok() {
         let Some(live) = &mut *slot.lock() else { break };
@@ -95,6 +102,32 @@ impl LivePipe {
         feed.push(&frame, repair.restamped);
         if let Some(stamp_us) = origin.stamp_us.filter(|&us| !feed.guard.is_ahead(us)) {
             self.pace.handle_frame(origin.interface as usize, stamp_us);
+        }
+    }
+
+    /// Takes frames that are in order and need no repair, faster than one by one. It may leave any number untaken.
+    fn handle_burst<'f>(&mut self, frames: impl Iterator<Item = Frame<'f>>) {
+        // A burst does not say which interface a frame is from.
+        if self.labels.len() != 1 || !self.feed.search.is_done() {
+            return;
+        }
+        let (latest_us, mut stamps_us, mut ahead) = (self.feed.guard.latest_us(), None, None);
+        let timely = frames.map_while(|frame| {
+            if frame.time_us > latest_us {
+                ahead = Some(frame);
+                return None;
+            }
+            stamps_us.get_or_insert([frame.time_us; 2])[1] = frame.time_us;
+            Some((frame, false, None))
+        });
+        self.feed.guard.push_all(timely.fuse());
+        stamps_us.into_iter().flatten().for_each(|stamp_us| self.pace.handle_frame(0, stamp_us));
+        if let Some(frame) = ahead {
+            self.handle_frame(
+                &frame,
+                Repair::default(),
+                Origin { interface: 0, stamp_us: Some(frame.time_us) },
+            );
         }
     }
 

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::time::Duration;
 
-use crosstap_capture::{CaptureError, CaptureFile, Listener, Origin, Repair};
+use crosstap_capture::{Burst, CaptureError, CaptureFile, Listener, Origin, Repair};
 use crosstap_config::{Config, Identity};
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped, Pipe};
 use crosstap_packet::Frame;
@@ -144,14 +144,21 @@ impl Capture {
         self.file.listen(listener);
     }
 
-    /// Passes on every frame, until `each` returns false.
+    /// Passes on every frame, until `each` returns false. After each, `rest` may take those that have arrived with it and
+    /// need no repair, with their own timestamps.
     #[inline]
-    pub fn read(mut self, mut each: impl FnMut(&Frame, Repair, Origin) -> bool) -> Result<(), CaptureError> {
-        while self
-            .file
-            .next_with_origin()?
-            .is_some_and(|(frame, repair, origin)| each(&frame, repair, origin))
-        {}
+    pub fn read(
+        mut self,
+        mut each: impl FnMut(&Frame, Repair, Origin) -> bool,
+        mut rest: impl FnMut(Burst),
+    ) -> Result<(), CaptureError> {
+        while let Some((frame, repair, origin)) = self.file.next_with_origin()?
+            && each(&frame, repair, origin)
+        {
+            if let Some(burst) = self.file.burst() {
+                rest(burst.corrected(repair.shift_us as i64));
+            }
+        }
         Ok(())
     }
 }

@@ -285,7 +285,7 @@ impl ClockGuard {
     }
 
     #[inline]
-    fn latest_us(&self) -> u64 {
+    pub fn latest_us(&self) -> u64 {
         self.clocks.latest_us(self.max_skew_us)
     }
 }

@@ -22,6 +22,16 @@ fn clocks(ms: u64) -> Reading {
     }
 }
 
+fn syn(port: u64) -> Vec<u8> {
+    let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+    let rest = [0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
+    [&ip[..], &(port as u16).to_be_bytes(), &rest].concat()
+}
+
+fn stamped(stamp_ms: u64, data: &[u8]) -> Frame<'_> {
+    Frame { time_us: clocks(stamp_ms).wall_us, link_type: link_type::RAW, wire_len: 40, data }
+}
+
 struct Tap {
     pipe: LivePipe,
     history: NamedTempFile,
@@ -52,11 +62,8 @@ impl Tap {
 
     /// A new connection's SYN arrives.
     fn frame(&mut self, interface: u32, stamp_ms: u64) {
-        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
-        let rest = [0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
-        let data = &[&ip[..], &(stamp_ms as u16).to_be_bytes(), &rest].concat();
-        let frame =
-            Frame { time_us: clocks(stamp_ms).wall_us, link_type: link_type::RAW, wire_len: 40, data };
+        let data = syn(stamp_ms);
+        let frame = stamped(stamp_ms, &data);
         self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
         self.pipe.handle_frame(
             &frame,
@@ -118,6 +125,31 @@ impl Tap {
         let runs = batches.chunk_by(|a, b| a.2 == b.2).filter(|run| run[0].2);
         runs.map(|run| (run[0].0, run[run.len() - 1].1)).collect()
     }
+}
+
+#[test]
+fn frames_in_bursts_give_the_same_batches_and_gaps_as_one_by_one() {
+    let run = |has_bursts: bool| {
+        let (mut tap, mut singles) = (Tap::start(1), 0);
+        tap.run(40_000, |tap, ms| {
+            // The pipe stalls for 5 s, and what it has held back then comes 5 s late.
+            let end_ms = match ms {
+                ..=20_000 => ms,
+                20_001..=25_000 => return,
+                _ => ms - 5000,
+            };
+            let syns = Vec::from_iter((end_ms - ROUND.as_millis() as u64..end_ms).map(|ms| (ms, syn(ms))));
+            let mut syns = syns.iter();
+            if has_bursts {
+                tap.pipe.handle_burst(syns.by_ref().map(|(ms, data)| stamped(*ms, data)));
+            }
+            singles += syns.len();
+            syns.for_each(|&(ms, _)| tap.frame(0, ms));
+        });
+        assert!(!tap.gaps_ms().is_empty() && has_bursts == (singles < 2000));
+        (tap.batches(), tap.watermark_ms())
+    };
+    assert_eq!(run(true), run(false));
 }
 
 #[test]
