@@ -93,7 +93,21 @@ pub(crate) fn hides_ip(rest: Rest<'_>) -> bool {
 /// Has no branches, because addresses are often what is tested, and those cannot be predicted.
 #[inline(always)]
 fn is_before_ip(kind: u16) -> bool {
-    ether_type::BEFORE_IP.iter().fold(false, |found, &known| found | (known == kind))
+    // No two of the types leave the same remainder. A slot without one holds a number that belongs in the next.
+    const SLOTS: [u16; 78] = {
+        let (mut slots, mut at) = ([0; _], 0);
+        while at < slots.len() {
+            (slots[at], at) = (at as u16 + 1, at + 1);
+        }
+        let mut kinds: &[u16] = &ether_type::BEFORE_IP;
+        while let [kind, rest @ ..] = kinds {
+            let at = *kind as usize % slots.len();
+            assert!(slots[at] == at as u16 + 1, "two types share a slot");
+            (slots[at], kinds) = (*kind, rest);
+        }
+        slots
+    };
+    SLOTS[usize::from(kind) % SLOTS.len()] == kind
 }
 
 #[inline(always)]
@@ -103,18 +117,17 @@ fn is_ip_after(kind: u16, first_byte: u8) -> bool {
 
 /// IP of the right length, with no EtherType where an Ethernet frame would have it.
 #[inline(always)]
-fn is_plainly_ip(start: &[u8; 18], rest: Rest<'_>) -> bool {
+pub(crate) fn is_plainly_ip(start: &[u8; 18], rest: Rest<'_>) -> bool {
     length_fits(start, rest) && !is_before_ip(be16(start, 12))
 }
 
 #[inline(always)]
 fn length_fits<const N: usize>(start: &[u8; N], rest: Rest<'_>) -> bool {
-    let len = match start[0] >> 4 {
-        4 => u32::from(be16(start, 2)),
-        6 => u32::from(be16(start, 4)) + 40,
-        _ => return false,
-    };
-    rest.len.is_some_and(|wire_len| wire_len.wrapping_sub(len) <= MAX_TRAILER_LEN)
+    // No predictor can guess the version.
+    let is_v6 = usize::from(start[0] >> 5 & 1);
+    let len = u32::from(be16(start, 2 + 2 * is_v6)) + 40 * is_v6 as u32;
+    matches!(start[0] >> 4, 4 | 6)
+        && rest.len.is_some_and(|wire_len| wire_len.wrapping_sub(len) <= MAX_TRAILER_LEN)
 }
 
 #[inline(never)]

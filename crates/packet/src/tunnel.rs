@@ -61,7 +61,7 @@ fn udp(rest: Rest<'_>) -> Next<'_> {
         UdpTunnel::Vxlan => vxlan(rest),
         UdpTunnel::Geneve => geneve(rest),
         UdpTunnel::Mpls => Ok((Layer::Typed(ether_type::MPLS), rest)),
-        UdpTunnel::GtpU => gtp_u(rest),
+        UdpTunnel::GtpU => guess::in_gtp(after_gtp_u(rest)?),
         kind => out_of_line(rarer_over_udp(kind, rest)),
     }
 }
@@ -120,7 +120,7 @@ fn gre(rest: Rest<'_>) -> Next<'_> {
 
 /// RFC 7348, with the generic protocol extension.
 #[inline(always)]
-fn vxlan(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn vxlan(rest: Rest<'_>) -> Next<'_> {
     const VALID: u8 = 0x08;
     const NEXT_PROTOCOL: u8 = 0x04;
     let header = rest.peek::<8>()?;
@@ -144,7 +144,7 @@ fn geneve(rest: Rest<'_>) -> Next<'_> {
 
 /// 3GPP TS 29.281.
 #[inline(always)]
-fn gtp_u(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn after_gtp_u(rest: Rest<'_>) -> Result<Rest<'_>, Skip> {
     const VERSION_1: u8 = 0x30;
     const USER_DATA: u8 = 0xff;
     const ANY_OPTIONAL_FIELD: u8 = 0x07;
@@ -155,16 +155,16 @@ fn gtp_u(rest: Rest<'_>) -> Next<'_> {
         return Err(Skip::NotTcp);
     }
     if flags & ANY_OPTIONAL_FIELD == 0 {
-        return guess::in_gtp(rest.skip(8));
+        return Ok(rest.skip(8));
     }
     if flags & EXTENSION == 0 {
-        return guess::in_gtp(rest.skip(12));
+        return Ok(rest.skip(12));
     }
     // Each extension ends in the type of the next, as the fixed header does. Stand on that byte.
     let mut rest = rest.skip(11);
     loop {
         match *rest.peek()? {
-            [0, _] => return guess::in_gtp(rest.skip(1)),
+            [0, _] => return Ok(rest.skip(1)),
             [_, 0] => return Err(Skip::Malformed),
             [_, words] => rest = rest.skip(usize::from(words) * 4),
         }

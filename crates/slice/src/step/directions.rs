@@ -166,8 +166,11 @@ impl Directions {
         let last = self.lines.len() - 1;
         for at in set_bits(v4 | v6).map(|at| at % GROUP_PACKETS) {
             let (route, hash) = (&mut group.routes[at], group.hashes[at]);
-            *route = Route { opening: logs.open(route.shard, &self.openings[at]), ..*route };
-            self.lines[hash as usize & last].route = *route;
+            let line = &mut self.lines[hash as usize & last];
+            // Copying a route just after one of its fields was written would stall the processor.
+            line.route = *route;
+            route.opening = logs.open(route.shard, &self.openings[at]);
+            line.route.opening = route.opening;
             self.entered += usize::from(hash != 0);
         }
     }

@@ -1,0 +1,98 @@
+//! Tables that say where a plain frame's fields lie.
+
+use fearless_simd::prelude::*;
+use fearless_simd::{u8x32, u32x8};
+
+use crate::{Row, tcp};
+
+/// What a frame's IP version and the length of its TCP header say about it.
+#[derive(Clone, Copy)]
+#[repr(C, align(32))]
+pub struct Layout {
+    /// The bits that count, of the 32 bytes before TCP.
+    pub addresses: [u32; 8],
+    /// Picks a row's timestamps from TCP's last 16 bytes, and its IP fields from the 16 bytes from the EtherType on.
+    pub picks: Picks,
+    /// Makes the payload's length of the IP length, and adds the marks.
+    pub added: [u32; 8],
+    /// For [`Flow::ports`](crate::Flow::ports).
+    pub family: u64,
+    /// The bytes of headers that the IP length counts. More than any length if TCP's is too short.
+    pub overhead: u32,
+    /// The header has no options but timestamps if these bits of its last twelve bytes' first word have this value.
+    pub checked: u32,
+    pub expected: u32,
+    /// By how much the headers are longer than the shortest.
+    pub extra_len: u8,
+}
+
+impl Layout {
+    const fn new(is_v6: bool, words: u32) -> Layout {
+        let (v6, stamped) = (if is_v6 { !0 } else { 0 }, if words == 8 { !0 } else { 0 });
+        let (mut picks, mut at) = ([ZERO; 32], 4 * Row::TS_VAL);
+        while words == 8 && at < 4 * Row::SIZES {
+            picks[at] = at as u8 ^ 3;
+            at += 1;
+        }
+        [picks[16], picks[17], picks[18], picks[19], picks[23]] =
+            if is_v6 { [7, 6, ZERO, ZERO, 9] } else { [5, 4, 7, 6, 10] };
+        let overhead = if words < 5 { u32::MAX } else { 4 * words + (20 & !v6) };
+        Layout {
+            addresses: [v6, v6, v6, v6, v6, v6, !0, !0],
+            picks: Picks::new(picks),
+            added: [0, 0, 0, 0, overhead.wrapping_neg(), 0, Row::STAMPED & stamped | Row::V6 & v6, 0],
+            family: (is_v6 as u64) << 32,
+            overhead,
+            checked: stamped,
+            expected: if words == 5 { 0 } else { u32::from_ne_bytes(tcp::STAMPS_START) },
+            extra_len: (4 * words.saturating_sub(5) + (20 & v6)) as u8,
+        }
+    }
+}
+
+/// By TCP's data offset, and IP version.
+pub const LAYOUTS: [[Layout; 2]; 16] = {
+    let (mut layouts, mut words) = ([[Layout::new(false, 0); 2]; 16], 0);
+    while words < 16 {
+        layouts[words as usize] = [Layout::new(false, words), Layout::new(true, words)];
+        words += 1;
+    }
+    layouts
+};
+
+/// Picks bytes for each half of a vector from the same half of another.
+#[derive(Clone, Copy)]
+#[repr(C)]
+pub struct Picks {
+    places: [u8; 32],
+    /// Instruction sets differ in what a place out of range gives, so a mask makes the zeros.
+    kept: [u8; 32],
+}
+
+impl Picks {
+    const fn new(places: [u8; 32]) -> Picks {
+        let (mut picks, mut at) = (Picks { places, kept: [!0; _] }, 0);
+        while at < places.len() {
+            if places[at] == ZERO {
+                (picks.places[at], picks.kept[at]) = (0, 0);
+            }
+            at += 1;
+        }
+        picks
+    }
+
+    #[inline(always)]
+    pub fn from<S: Simd>(&self, bytes: u8x32<S>) -> u32x8<S> {
+        let picked = bytes.swizzle_dyn_within_blocks(u8x32::load_array_ref(bytes.simd, &self.places));
+        (picked & u8x32::load_array_ref(bytes.simd, &self.kept)).bitcast()
+    }
+}
+
+/// Picks no byte.
+const ZERO: u8 = 0x80;
+/// Picks a row's sequence number, ACK, window and flags from TCP's first 16 bytes.
+#[rustfmt::skip]
+pub const PICKS: Picks = Picks::new([
+    7, 6, 5, 4, 11, 10, 9, 8, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO,
+    ZERO, ZERO, ZERO, ZERO, 15, 14, 13, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO,
+]);
