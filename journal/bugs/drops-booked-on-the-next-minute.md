@@ -7,7 +7,7 @@
 **Cause.** The leader wrote down the agent's running totals every 10 s, as they stood. Nothing said where a minute ended, or what an agent had come to before the next began at zero.
 A reader saw a new start only if the total had fallen.
 
-**Fix.** Every node keeps each agent's totals by the minute of its watermark (`node/ingest/losses.rs`). A sample has those of its own minute. Once a minute is over, the leader adds a sample with
+**Fix.** Every node keeps each agent's totals by the minute of its watermark (`ingest/losses.rs`). A sample has those of its own minute. Once a minute is over, the leader adds a sample with
 the totals that it ended on. For an agent that has been replaced, it adds that one's last totals and then zeros. These are ordinary samples, microseconds apart, so the format is as it was.
 
 | On real processes | 0.5.0 | Now |

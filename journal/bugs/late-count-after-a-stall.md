@@ -16,7 +16,7 @@ while one that is down for an hour has many. So it passes when the tap seals the
 a backlog on a narrow link, since the watermark itself then trails, and giving the tap up.
 
 **Fix.** A live tap remembers when it sealed its batches, and each heartbeat tells the ages of those that the link has not been told of (`protocol/src/seals.rs`). A node keeps them for each tap,
-with the times of its give-ups (`node/lateness/lag/holds.rs`). A deadline begins when the last tap had passed or was given up on. Three rules of the guess are gone: 0.3.0's, the age
+with the times of its give-ups (`lateness/lag/holds.rs`). A deadline begins when the last tap had passed or was given up on. Three rules of the guess are gone: 0.3.0's, the age
 of the newest watermark, and the time before a cluster's first feed.
 
 Three real nodes, 14 taps, a `max-lag` of 1 m unless it says otherwise, once each. "Late" is from the taps' histories and the sink's files.
@@ -51,6 +51,6 @@ The test is `nodes_that_restart_in_a_second_stall_know_the_deadlines_of_the_firs
 **Two waits.** At first only the batch with the longest wait was kept, so after a restart the lesser of two waits within an idle timeout erred towards late.
 Envelope 4 lists every held batch, which removes the choice. The test is `a_restart_after_two_waits_moves_the_deadline_of_neither`.
 
-**Tests.** In `node/lateness/lag/tests.rs`, `a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes` and those around it. In the simulator, `a_deadline_runs_while_a_capturing_tap_is_cut_off`
+**Tests.** In `lateness/lag/tests.rs`, `a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes` and those around it. In the simulator, `a_deadline_runs_while_a_capturing_tap_is_cut_off`
 and `a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline`. Random seeds now hold the count to the batch's end through cuts too. They date nothing before the last of the first agents has started, since no watermark passes before that (seed 5,000,014).
 That start has an allowance of one heartbeat, in place of the usual three.

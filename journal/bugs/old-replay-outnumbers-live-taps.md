@@ -7,7 +7,7 @@
 
 **Cause.** Lag was measured from the median of the live taps, and the old ones were the median. Only a recorded agent failed on refusals.
 
-**Fix.** A tap that is behind the committed time, by more than a batch and 3 s, has no say in the present (`node/lateness/lag/mod.rs`). So it is measured against the others,
+**Fix.** A tap that is behind the committed time, by more than a batch and 3 s, has no say in the present (`lateness/lag/mod.rs`). So it is measured against the others,
 and given up on if it is `max-lag` behind them. If those fall silent, the present runs on until their records are out. A live replay fails if it had packets refused and none counted.
 At first every live agent did, which failed the fault test's `tap-12s-late` and would have changed `tap`'s exit status for no gain.
 

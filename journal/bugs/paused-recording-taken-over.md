@@ -7,7 +7,7 @@ client side. 0.4.0 finished the file.
 
 **Cause.** The tap counted as vacant as soon as one node had no link from its agent. A waking agent resets its links and makes new ones, and that moment was enough.
 
-**Fix.** A node that has both agents connected tells the later one that it is queued, and that agent repeats it to every node (`node/ingest/succession.rs`).
+**Fix.** A node that has both agents connected tells the later one that it is queued, and that agent repeats it to every node (`ingest/succession.rs`).
 
 | The earlier agent's link | A queued agent takes over | Any other |
 |---|---|---|

@@ -42,5 +42,5 @@ heard late. But heartbeats say how old their watermark is, and the lag allows fo
 **A lag that varies** was still miscounted in 0.3.0: a batch that a tap sealed late while all nodes were down was dated as if it had been punctual.
 Taps now [tell when they sealed each batch](late-count-after-a-stall.md).
 
-**Tests.** In `crates/cluster/src/node/lateness/lag/tests.rs`, `a_restart_moves_no_deadline_of_steady_taps` is 250 ms off without the fix.
+**Tests.** In `crates/cluster/src/lateness/lag/tests.rs`, `a_restart_moves_no_deadline_of_steady_taps` is 250 ms off without the fix.
 `a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage` was 1 s off. `tools/sim/src/lateness.rs` holds the count against the sink.

@@ -6,7 +6,7 @@ and while the sink was away.
 **Cause.** It went by a list of known causes, and each of these was a cause that the list lacked. One entry, a full spool, also kept it
 at 503 after the loss had ended.
 
-**Fix.** Each node watches outcomes (`cluster/src/node/outcomes.rs`): a tap's refused and dropped packets and the evictions, for 10 s
+**Fix.** Each node watches outcomes (`cluster/src/lateness/outcomes.rs`): a tap's refused and dropped packets and the evictions, for 10 s
 after they last rose; how far commits trail the live taps, or for how long they have stood with recorded traffic waiting; and how long
 each file has been in the outbox. `status` prints them as `WARNING`, and `status --json` as `warnings`, which the console shows. A full
 spool is only a warning.

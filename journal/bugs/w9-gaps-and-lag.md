@@ -28,7 +28,7 @@ after a long stop.
 
 **Cost.** Healthy taps show the spread between them from the front, and no longer from the middle.
 
-**Test.** `lag_is_measured_against_the_foremost_right_clock_…` in `crates/cluster/src/node/lateness/lag/tests.rs`.
+**Test.** `lag_is_measured_against_the_foremost_right_clock_…` in `crates/cluster/src/lateness/lag/tests.rs`.
 
 ## After retention, a clean day got the removed days' gaps and drops
 

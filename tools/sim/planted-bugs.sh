@@ -27,7 +27,7 @@ plant() {
 }
 
 plant "ack before commit" cluster/src/node/commit_cycle.rs \
-    's/Outcome::Cut\(cut\) => \{?/Outcome::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::worker::ShardCut { delta: c.delta.clone(), ack_states: c.ack_states.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.sessions.send_acks(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
+    's/Outcome::Cut\(cut\) => \{?/Outcome::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::worker::ShardCut { delta: c.delta.clone(), ack_states: c.ack_states.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.ingest.send_acks(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
 plant "no fencing" cluster/src/state/apply.rs \
     's/if member.epoch != epoch \|\| sequence <= member.last_commit \{.*?return self.fence\(node\);\s*\}/if member.epoch == epoch && sequence <= member.last_commit { return; }/s'
 plant "a forgotten gap" cluster/src/worker/coverage.rs 's/report\(tap as TapId, missed.start[^;]*;//'
@@ -38,7 +38,7 @@ plant "one copy is enough" cluster/src/copies/replicate.rs 's/rule.is_met\(&grou
 plant "deltas deleted too early" cluster/src/state/apply.rs 's/>= silent_before_us/>= silent_before_us + 9_000_000/'
 plant "each holder names a file its own way" cluster/src/publish/outbox.rs \
     's/(outbox_file\(cx, object.id\).path).clone\(\)/format!("{}{}", cx.me.0, $1)/'
-lag=cluster/src/node/lateness/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
+lag=cluster/src/lateness/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
 plant "waiting: only 5 s" $lag 's/> self.max_lag_us;/> 5_000_000;/' $silent
 plant "waiting: 12 s too long" $lag 's/> self.max_lag_us;/> self.max_lag_us + 12_000_000;/' $silent
 plant "waiting: giving up trails by max-lag" $lag 's/give_up_us = present_us;/give_up_us = present_us - self.max_lag_us;/' $silent

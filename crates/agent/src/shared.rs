@@ -248,7 +248,7 @@ impl Shared {
 
     pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
         let state = &mut *self.state.lock();
-        let mut wakes = !matches!(message, ToTap::Credit(_) | ToTap::Awaits(..));
+        let mut wakes = !matches!(message, ToTap::Turn { .. } | ToTap::Wait { .. } | ToTap::Standing(_));
         if let ToTap::Clocks(clocks) = &message {
             wakes = !state.clock.is_known();
             state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());
@@ -263,7 +263,7 @@ impl Shared {
                 "waiting for the tap's earlier agent to finish; if that is lost for good, start this one again"
             );
         }
-        state.buffer.handle_message(node, message);
+        state.buffer.handle_message(node, message, steady());
         self.collect_acks(state);
         if wakes {
             self.changed.notify_all();

@@ -9,6 +9,8 @@ pub mod budget;
 mod commit;
 mod controller;
 mod copies;
+mod ingest;
+mod lateness;
 pub mod node;
 pub mod object;
 pub mod publish;

@@ -3,10 +3,10 @@
 
 pub mod admin;
 pub mod clock;
-pub mod credit;
 pub mod ids;
 pub mod messages;
 pub mod seals;
 pub mod spans;
 pub mod status;
 pub mod tap_buffer;
+pub mod turn;

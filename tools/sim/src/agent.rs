@@ -284,7 +284,7 @@ impl World<'_> {
                     (self.network.delay_us(node, tap) + 2 * QUANTUM_US, self.read_clocks(tap));
                 self.agents[index].clocks.cluster.handle_clocks(slot, clocks, transit_us, now);
             }
-            buffer.handle_message(slot, message);
+            buffer.handle_message(slot, message, self.steady());
         }
         let is_narrow = now_us < self.agents[index].narrow_until_us;
         let (stream, inbound) = (Stream::Tap(connection.link), &self.hosts[connection.peer.node].inbound);

@@ -49,7 +49,7 @@ impl Node {
             reports().any(|report| report.least_lag_us.is_some()) || tried >= cluster.shards.len();
         matches!(admin, Admin::RetireTap(_))
             && cluster.has_live_tap()
-            && !self.lags.is_present_fresh
+            && !self.lags.is_present_fresh()
             && !(knows_lag && self.clocks.deadline_time_us(now).is_some())
     }
 
@@ -61,7 +61,7 @@ impl Node {
         // The present stands still while no node runs. The wall clock does not, and the shards keep their lag behind it.
         let reports = cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
         let lag_us = reports.filter_map(|report| report.least_lag_us).min();
-        let lag_us = lag_us.or((!self.lags.is_present_fresh).then_some(0));
+        let lag_us = lag_us.or((!self.lags.is_present_fresh()).then_some(0));
         let wall_us = self.clocks.deadline_time_us(now);
         let clock_us = wall_us.zip(lag_us).map(|(wall_us, lag_us)| wall_us.saturating_sub(lag_us));
         heard_us

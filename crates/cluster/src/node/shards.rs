@@ -16,7 +16,7 @@ use crosstap_protocol::ids::{Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Data, ShardAck};
 use crosstap_timing::{HEARTBEAT_US, SteadyTime};
 
-pub(super) struct Shards {
+pub(crate) struct Shards {
     tuning: Tuning,
     pub smallest: Option<Smallest>,
     owned: BTreeMap<ShardId, Owned>,

@@ -1,8 +1,8 @@
 //! Describes the cluster as this node sees it.
 
 use super::Node;
-use super::lateness::deadlines::Lateness;
 use crate::copies::census::Census;
+use crate::lateness::deadlines::Lateness;
 use crate::state::{ShardMode, Tap};
 use crosstap_conntrack::Period;
 use crosstap_protocol::admin::{Admin, MaxLag};
@@ -87,7 +87,9 @@ impl Node {
                 site: tap.spec.site.clone(),
                 state: match tap_state(tap, self.lags.silence_us(id, now), lag.watermark_us(), highest_us) {
                     TapState::Live | TapState::Silent if is_passed_over(id, tap) => TapState::Missing,
-                    TapState::Live if lag.last.as_ref().is_some_and(|beat| beat.is_dark) => TapState::Missing,
+                    TapState::Live if lag.last_heartbeat().is_some_and(|beat| beat.is_dark) => {
+                        TapState::Missing
+                    }
                     state => state,
                 },
                 feed: tap.feed.map(|feed| feed.id),
@@ -98,9 +100,9 @@ impl Node {
                     .map(|(front_us, own_us)| front_us.saturating_sub(own_us)),
                 waived_us: (tap.given_up_us > 0 && !tap.retired).then_some(tap.given_up_us),
                 gap_us: cluster.gap_us(id as u16),
-                books: lag.last.as_ref().map(|beat| beat.counters.clone()),
-                spool: lag.last.as_ref().map(|beat| beat.spool),
-                all_refused: self.refusals.are_total(id as u16, now),
+                books: lag.last_heartbeat().map(|beat| beat.counters.clone()),
+                spool: lag.last_heartbeat().map(|beat| beat.spool),
+                all_refused: self.ingest.loses_all(id as u16, now),
             }
         });
         let lost_shards = cluster.shards().map(|(id, _)| id).filter(|&id| census.is_shard_lost(id));
@@ -172,7 +174,7 @@ impl Node {
             idle_timeout_us,
             resume_window_us,
             from_us,
-            max_lag_us: self.lags.max_lag_us,
+            max_lag_us: self.lags.max_lag_us(),
             max_lag_from_file: !matches!(settings.set.max_lag, Some(MaxLag::Micros(_))),
         }
     }

@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 use super::uploads::Uploads;
 
 use crate::copies::Fetcher;
-use crate::node::{Context, Lateness, Output, RequestId};
+use crate::lateness::deadlines::Lateness;
+use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::{Command, OutboxFile, SinkId};
 use crosstap_protocol::ids::{CommitId, ObjectId};

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use crosstap_conntrack::Schedule;
 use crosstap_export::{Chunk, Labels};
 use crosstap_packet::TapId;
-use crosstap_protocol::credit::Turn;
 use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
+use crosstap_protocol::turn::Place;
 use crosstap_slice::Slice;
 
 use super::{AckState, Dates, Wait, WaitReport, WorkCounters};
@@ -128,7 +128,7 @@ pub struct Effort {
 
 impl Progress {
     /// The first slices that the workers have yet to analyse.
-    pub fn awaited(&self) -> Option<Turn> {
+    pub fn awaited(&self) -> Option<Place> {
         self.analysed_us.zip(self.slowest)
     }
 }

@@ -1,57 +1,59 @@
 //! How much of the capture time that a node has yet to be sent is the fault of the tap's own host or link.
 
-/// One node's account, which outlives its links. Time that is captured is charged to the tap, and time that is sent
-/// for the first time is credited. So is time that is [`excuse`](Self::excuse)d, since the tap could have used it to catch up.
+use crosstap_slice::Grid;
+use crosstap_timing::{LINK_TIMEOUT_US, SECOND, SILENT_US, SteadyTime};
+
+/// A tap that owes less has only met distance or jitter, and is not behind.
+const GRACE_US: u64 = SECOND;
+
+/// One node's account, which outlives its links.
+///
+/// The tap is charged for the time in which it has slices for the node and is not waiting for a turn. It is credited
+/// with the capture time that it sends. So the account grows only if sending a second of traffic takes over a second.
 #[derive(Default)]
 pub(super) struct Backlog {
-    own_us: u64,
-    /// How far the capture and the sending had come when the account was last settled.
-    captured_us: u64,
+    owed_us: u64,
+    /// When the account was last settled, and how far the sending had ever come by then.
+    settled_at: SteadyTime,
     sent_us: u64,
-    is_excused: bool,
+    watermark_us: u64,
 }
 
 impl Backlog {
-    /// What has been captured since the last settlement waits because of the cluster.
-    pub fn excuse(&mut self) {
-        self.is_excused = true;
+    /// Call it whenever the node is heard. `is_sending` says whether the time since it was last heard is the tap's.
+    pub fn settle(&mut self, sent_us: u64, is_sending: bool, now: SteadyTime) {
+        // A silence may be the node's fault. It is charged to a tap that is behind already, or a link that keeps
+        // breaking would never show as too narrow.
+        let most_us = if self.owed_us < GRACE_US { SILENT_US } else { LINK_TIMEOUT_US };
+        self.owed_us += if is_sending { (now - self.settled_at).min(most_us) } else { 0 };
+        (self.owed_us, self.sent_us, self.settled_at) =
+            (self.owed_us(sent_us), self.sent_us.max(sent_us), now);
     }
 
-    /// All that was sent has arrived promptly, and the node is busy with an earlier step. If the account holds only one
-    /// batch, that was charged before this could be known.
-    pub fn handle_idle_link(&mut self, step_us: u64) {
-        if self.own_us <= step_us {
-            self.own_us = 0;
-        }
+    /// Takes back a charge for time that turns out to have been the cluster's.
+    pub fn excuse(&mut self, time_us: u64) {
+        self.owed_us = self.owed_us.saturating_sub(time_us);
     }
 
-    /// A shard was assigned to the node, which now lacks the time from `sent_us` on.
+    /// A shard was assigned to the node, which now lacks the time from `sent_us` on. To send that again is credited,
+    /// unlike sending again what a broken link has lost.
     pub fn handle_assignment(&mut self, sent_us: u64) {
-        (self.sent_us, self.is_excused) = (sent_us, true);
+        self.sent_us = sent_us;
     }
 
-    /// The time without a link is judged by the tap's silence. It is charged too only if the tap was behind already,
-    /// or a link that keeps breaking would never show as too narrow.
-    pub fn handle_disconnected(&mut self, step_us: u64) {
-        self.is_excused |= self.captured_us.saturating_sub(self.sent_us) <= step_us;
+    pub fn is_clear(&self) -> bool {
+        self.owed_us == 0
     }
 
-    /// The tap's share of `sent_us..captured_us`.
-    pub fn own_us(&self, sent_us: u64, captured_us: u64) -> u64 {
-        let grown_us = captured_us.saturating_sub(self.captured_us);
-        // The first batch reaches back to time zero.
-        let is_charged = !self.is_excused && self.sent_us > 0;
-        let own_us = if is_charged { self.own_us + grown_us } else { self.own_us.saturating_sub(grown_us) };
-        own_us.saturating_sub(sent_us.saturating_sub(self.sent_us)).min(captured_us - sent_us)
+    /// The capture time, less the steps that are unsent by the tap's own fault. It never goes back.
+    pub fn watermark_us(&mut self, sent_us: u64, captured_us: u64, grid: Grid) -> u64 {
+        let owed_us = self.owed_us(sent_us);
+        let own_us = if owed_us < GRACE_US { 0 } else { grid.ceil(owed_us).min(captured_us - sent_us) };
+        self.watermark_us = self.watermark_us.max(captured_us - own_us);
+        self.watermark_us
     }
 
-    pub fn settled_own_us(&self) -> u64 {
-        self.own_us
-    }
-
-    /// Call it whenever the node is heard, since a silence may yet turn out to be a broken link.
-    pub fn settle(&mut self, sent_us: u64, captured_us: u64) {
-        let own_us = self.own_us(sent_us, captured_us);
-        *self = Backlog { own_us, captured_us, sent_us: self.sent_us.max(sent_us), is_excused: false };
+    fn owed_us(&self, sent_us: u64) -> u64 {
+        self.owed_us.saturating_sub(sent_us.saturating_sub(self.sent_us))
     }
 }

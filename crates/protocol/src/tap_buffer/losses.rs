@@ -135,11 +135,12 @@ mod tests {
                     version: 0,
                     max_lag_us: 0,
                 },
+                SteadyTime::ZERO,
             );
             let mut refused = Spans::default();
             refused.insert(58 * SECOND..63 * SECOND);
             let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 70 * SECOND, refused };
-            buffer.handle_message(node, ToTap::ShardAcks(vec![ack]));
+            buffer.handle_message(node, ToTap::ShardAcks(vec![ack]), SteadyTime::ZERO);
             let told =
                 std::iter::from_fn(|| buffer.poll_transmit(node, SteadyTime::ZERO)).flat_map(|message| {
                     match message {

@@ -5,10 +5,10 @@ use std::collections::VecDeque;
 use crosstap_slice::Slice;
 
 use super::{Ack, AckStatus};
-use crate::credit::SLICE_OVERHEAD_BYTES;
 use crate::ids::ShardId;
 use crate::messages::{Gaps, Part, ShardAck};
 use crate::spans::Spans;
+use crate::turn::{QUIET_PART_BYTES, SLICE_OVERHEAD_BYTES};
 
 #[derive(Default)]
 pub(super) struct ShardQueue {
@@ -111,6 +111,13 @@ impl ShardQueue {
             ack.step_start_us..self.held.get(index).map_or(captured_us, |&(step_start_us, _)| step_start_us),
         );
         Some(ack)
+    }
+
+    /// What [`next_part`](Self::next_part) will cost.
+    pub fn next_cost_bytes(&self) -> u64 {
+        let next =
+            self.held.get(self.index_from(self.sent_us)).filter(|(start_us, _)| *start_us == self.sent_us);
+        next.map_or(QUIET_PART_BYTES, |(_, slice)| cost_bytes(slice))
     }
 
     /// Sends the step at `sent_us`, and the quiet time that follows it.

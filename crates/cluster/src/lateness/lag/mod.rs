@@ -34,8 +34,8 @@ const LAG_SAMPLES: u64 = 32;
 /// The most that a tap is allowed for its source's delay.
 const MAX_SOURCE_DELAY_US: u64 = 3 * SECOND;
 
-pub(in crate::node) struct LagTracker {
-    pub max_lag_us: u64,
+pub(crate) struct LagTracker {
+    max_lag_us: u64,
     /// The length of a batch.
     step_us: u64,
     taps: Vec<TapLag>,
@@ -47,7 +47,7 @@ pub(in crate::node) struct LagTracker {
     /// The present in capture time. It runs on by itself while no tap is heard.
     present: Option<Observation>,
     /// Whether `present` has been set by a watermark that came since the node woke.
-    pub is_present_fresh: bool,
+    is_present_fresh: bool,
     /// The progress of the slowest live tap, in ascending order.
     passes: VecDeque<Pass>,
     /// Whether a shard had gone further than this node had heard at the last review. Other nodes then hear a tap
@@ -55,7 +55,7 @@ pub(in crate::node) struct LagTracker {
     is_outrun: bool,
     /// The least by which the slowest tap has trailed the wall clock, over the time of the open records. It dates
     /// what no tap has told. It includes the age of replayed traffic, and is committed with each shard.
-    pub least_lag_us: Option<u64>,
+    least_lag_us: Option<u64>,
     /// The [held batches](Dates::held_us) that loaded shards were committed with.
     held_us: BTreeSet<(u64, u64)>,
 }
@@ -83,9 +83,9 @@ struct Pass {
 }
 
 #[derive(Default)]
-pub(in crate::node) struct TapLag {
+pub(crate) struct TapLag {
     declared_version: u64,
-    pub last: Option<Heartbeat>,
+    last: Option<Heartbeat>,
     heard_at: SteadyTime,
     /// When part of a long message last arrived. On a full link, heartbeats wait behind it for seconds.
     sending_at: SteadyTime,
@@ -113,6 +113,10 @@ pub(in crate::node) struct TapLag {
 }
 
 impl TapLag {
+    pub fn last_heartbeat(&self) -> Option<&Heartbeat> {
+        self.last.as_ref()
+    }
+
     pub fn watermark_us(&self) -> Option<u64> {
         self.last.as_ref().map(|beat| beat.watermark_us).filter(|&watermark_us| watermark_us > 0)
     }
@@ -181,6 +185,22 @@ impl LagTracker {
             least_lag_us: None,
             held_us: BTreeSet::new(),
         }
+    }
+
+    pub fn max_lag_us(&self) -> u64 {
+        self.max_lag_us
+    }
+
+    pub fn set_max_lag(&mut self, max_lag_us: u64) {
+        self.max_lag_us = max_lag_us;
+    }
+
+    pub fn is_present_fresh(&self) -> bool {
+        self.is_present_fresh
+    }
+
+    pub fn least_lag_us(&self) -> Option<u64> {
+        self.least_lag_us
     }
 
     /// Restarts every tap's timers after a start or a pause, since silence during that time is not the taps'
@@ -537,7 +557,7 @@ impl LagTracker {
 
 impl Tap {
     /// Whether it was given up on, and neither its watermark nor any shard has passed `given_up_us` since.
-    pub(in crate::node) fn is_given_up(&self, watermark_us: Option<u64>, highest_position_us: u64) -> bool {
+    pub(crate) fn is_given_up(&self, watermark_us: Option<u64>, highest_position_us: u64) -> bool {
         self.given_up_us > watermark_us.unwrap_or(0) && self.given_up_us >= highest_position_us
     }
 

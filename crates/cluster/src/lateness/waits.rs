@@ -9,11 +9,12 @@ use crosstap_timing::{
     EARLY_EXPORT_INTERVAL_US, LONG_WAIT_US, SILENT_US, SteadyTime,
 };
 
-use crate::node::{Node, Output};
-use crate::worker::{Job, Wait, WaitReport};
+use super::LagTracker;
+use crate::state::ClusterState;
+use crate::worker::{Progress, Wait, WaitReport};
 
 #[derive(Default)]
-pub(in crate::node) struct Waits {
+pub(crate) struct Waits {
     next_review: SteadyTime,
     /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
     due_us: Option<[u64; 3]>,
@@ -29,75 +30,87 @@ pub(in crate::node) struct Waits {
     first_present_us: Option<u64>,
 }
 
+/// What a node knows of the taps and the time at one moment.
+#[derive(Clone, Copy)]
+pub(crate) struct Moment<'a> {
+    pub cluster: &'a ClusterState,
+    pub lags: &'a LagTracker,
+    pub now: SteadyTime,
+    /// By the clock that deadlines go by, if that is known.
+    pub wall_us: Option<u64>,
+}
+
 impl Waits {
     /// A shard that moves has its slices sent again, to a node that has to catch up from its last commit. So it stays
     /// for now, unless this node is simply too slow.
     pub fn keeps_shards(&self, now: SteadyTime) -> bool {
         self.due_us.and(self.ended_at).is_some_and(|ended_at| now < ended_at + CATCH_UP_US)
     }
-}
 
-impl Node {
     /// Goes on with the wait that a loaded shard was in.
-    pub(in crate::node) fn resume_wait(&mut self, wait: Wait) {
+    pub fn resume(&mut self, wait: Wait, cluster: &ClusterState, lags: &mut LagTracker, now: SteadyTime) {
         if !wait.taps.is_empty() {
             // The move has used up time of what is due.
-            self.waits.next_review = SteadyTime::ZERO;
+            self.next_review = SteadyTime::ZERO;
         }
-        if !Wait::has_lapsed(wait.present_us, self.lags.woke_us(self.cx.now)) {
-            self.waits.awaited.extend(wait.taps);
-            self.waits.reviewed_us = self.waits.reviewed_us.max(wait.present_us);
+        if !Wait::has_lapsed(wait.present_us, lags.woke_us(now)) {
+            self.awaited.extend(wait.taps);
+            self.reviewed_us = self.reviewed_us.max(wait.present_us);
         }
         for (tap, reach_us) in wait.behind {
             // Another shard may have been committed later.
-            let from_us = if reach_us == 0 { 0 } else { reach_us.max(self.cx.cluster.highest_position_us()) };
-            self.lags.resume_wait(self.cx.now, tap, from_us..wait.present_us);
+            let from_us = if reach_us == 0 { 0 } else { reach_us.max(cluster.highest_position_us()) };
+            lags.resume_wait(now, tap, from_us..wait.present_us);
         }
     }
 
-    pub(in crate::node) fn review_waits(&mut self) {
-        let is_ready = self.epoch.is_some() && self.lags.knows_present(self.cx.now);
-        if !is_ready || (self.cx.now < self.waits.next_review && !self.has_more_due()) {
-            return;
+    /// Returns what to tell the workers, if anything.
+    pub fn review(&mut self, moment: Moment, progress: &Progress) -> Option<WaitReport> {
+        let (now, analysed_us) = (moment.now, progress.analysed_us.unwrap_or(0));
+        if !moment.lags.knows_present(now) || (now < self.next_review && !self.has_more_due(moment)) {
+            return None;
         }
-        (self.waits.next_review, self.waits.due_us) = (self.cx.now + EARLY_EXPORT_INTERVAL_US, None);
-        let Some(mut report) = self.wait_report() else { return };
-        let is_catching_up = self.progress.is_waiting;
-        if self.waits.stand.0 != self.analysed_us() {
-            self.waits.stand = (self.analysed_us(), self.cx.now);
+        (self.next_review, self.due_us) = (now + EARLY_EXPORT_INTERVAL_US, None);
+        // Recorded traffic has no present, and no deadline.
+        let present_us = moment.lags.present_us(now)?;
+        let mut report = moment.wait_report(present_us, *self.first_present_us.get_or_insert(present_us));
+        let is_catching_up = progress.is_waiting;
+        if self.stand.0 != analysed_us {
+            self.stand = (analysed_us, now);
         }
         // Its slowest shard stands for the taps that are behind now, and so is not catching up from an earlier wait.
-        let stands = !report.behind.is_empty() && self.cx.now > self.waits.stand.1 + LONG_WAIT_US;
-        if !is_catching_up || stands || Wait::has_lapsed(self.waits.reviewed_us, report.woke_us) {
-            self.waits.awaited.clear();
+        let stands = !report.behind.is_empty() && now > self.stand.1 + LONG_WAIT_US;
+        if !is_catching_up || stands || Wait::has_lapsed(self.reviewed_us, report.woke_us) {
+            self.awaited.clear();
         }
-        self.waits.reviewed_us = report.present_us;
-        self.waits.awaited.extend(report.behind.iter().map(|&(tap, _)| tap));
-        report.awaited.extend(&self.waits.awaited);
-        self.waits.ended_at = report.behind.is_empty().then(|| self.waits.ended_at.unwrap_or(self.cx.now));
-        if is_catching_up || !report.behind.is_empty() {
-            self.waits.due_us = Some(self.due_us(report.present_us));
-            self.cx.emit(Output::ToWorker(Job::Wait(report.clone())));
-        }
+        self.reviewed_us = report.present_us;
+        self.awaited.extend(report.behind.iter().map(|&(tap, _)| tap));
+        report.awaited.extend(&self.awaited);
+        self.ended_at = report.behind.is_empty().then(|| self.ended_at.unwrap_or(now));
+        let is_waiting = is_catching_up || !report.behind.is_empty();
+        self.due_us = is_waiting.then(|| moment.due_us(present_us));
+        is_waiting.then_some(report)
     }
 
     /// Records come due a batch at a time, and none of their time must go on waiting for the next review.
-    fn has_more_due(&self) -> bool {
-        self.waits.due_us.zip(self.lags.present_us(self.cx.now)).is_some_and(|(before_us, present_us)| {
-            let mut pairs = before_us.into_iter().zip(self.due_us(present_us));
+    fn has_more_due(&self, moment: Moment) -> bool {
+        self.due_us.zip(moment.lags.present_us(moment.now)).is_some_and(|(before_us, present_us)| {
+            let mut pairs = before_us.into_iter().zip(moment.due_us(present_us));
             pairs.any(|(before_us, due_us)| due_us >= before_us + EARLY_EXPORT_INTERVAL_US)
         })
     }
+}
 
+impl Moment<'_> {
     /// The capture times before which records, those of busy connections, and bookings are due.
     fn due_us(&self, present_us: u64) -> [u64; 3] {
-        let schedule = &self.cx.cluster.settings.schedule;
+        let schedule = &self.cluster.settings.schedule;
         // A new agent's first watermark can be ahead of the clock, and take the present with it.
-        let wall_us = self.clocks.deadline_time_us(self.cx.now).unwrap_or(u64::MAX);
+        let wall_us = self.wall_us.unwrap_or(u64::MAX);
         let delay_us = |seen_us| {
             // A tap that was cut off sealed its batches long before they were heard. Any tap's take a moment to arrive.
-            let sealed_us = self.lags.sealed_since_us(seen_us, self.cx.now).saturating_sub(SILENT_US);
-            self.lags.used_us(seen_us, self.cx.now).max(sealed_us).min(wall_us.saturating_sub(seen_us))
+            let sealed_us = self.lags.sealed_since_us(seen_us, self.now).saturating_sub(SILENT_US);
+            self.lags.used_us(seen_us, self.now).max(sealed_us).min(wall_us.saturating_sub(seen_us))
         };
         let idle_us = |seen_us| schedule.deadline_us(seen_us) - seen_us;
         // For how long a record could have been closed if the taps had gone on as they ran.
@@ -105,7 +118,7 @@ impl Node {
         // Busy connections' extra time is taken from a failover's, and is of use only if the wait ends within it.
         let busy_after_us = |seen_us| {
             let ends_first =
-                self.lags.max_lag_us + DEFAULT_COMMIT_INTERVAL_US <= idle_us(seen_us) + BUSY_DUE_AFTER_US;
+                self.lags.max_lag_us() + DEFAULT_COMMIT_INTERVAL_US <= idle_us(seen_us) + BUSY_DUE_AFTER_US;
             if ends_first { BUSY_DUE_AFTER_US } else { DUE_AFTER_US }
         };
         [
@@ -116,11 +129,9 @@ impl Node {
         ]
     }
 
-    /// `None` for recorded traffic, which has no deadline.
-    fn wait_report(&mut self) -> Option<WaitReport> {
-        let (cluster, now) = (&self.cx.cluster, self.cx.now);
-        let (schedule, present_us) = (&cluster.settings.schedule, self.lags.present_us(now)?);
-        let first_present_us = *self.waits.first_present_us.get_or_insert(present_us);
+    fn wait_report(&self, present_us: u64, first_present_us: u64) -> WaitReport {
+        let (cluster, now) = (self.cluster, self.now);
+        let schedule = &cluster.settings.schedule;
         let delay_us = |seen_us| self.lags.delay_us(seen_us, now);
         let [records_before_us, busy_before_us, bookings_before_us] = self.due_us(present_us);
         let due = Due { records_before_us, bookings_before_us };
@@ -158,7 +169,7 @@ impl Node {
             report.behind = reaches_us.filter(is_behind).map(stand).collect();
             report.reach_us = Some(slowest_us);
         }
-        Some(report)
+        report
     }
 }
 

@@ -80,7 +80,9 @@ impl Case {
         let mut is_vacant = false;
         while let Some(output) = self.node.poll() {
             match output {
-                Output::ToTap { link, message } => self.agents[link as usize].handle_message(0, message),
+                Output::ToTap { link, message } => {
+                    self.agents[link as usize].handle_message(0, message, self.node.now())
+                }
                 Output::Propose(Command::Taps { changes, .. }) => {
                     is_vacant |= matches!(changes[..], [(_, TapChange::Join { is_vacant: true, .. })]);
                 }

@@ -13,7 +13,7 @@ const LASTING_US: u64 = 5 * SECOND;
 const FORGET_US: u64 = 30 * SECOND;
 
 #[derive(Default)]
-pub(in crate::node) struct Refusals(BTreeMap<TapId, Seen>);
+pub(super) struct Refusals(BTreeMap<TapId, Seen>);
 
 struct Seen {
     counted: u64,

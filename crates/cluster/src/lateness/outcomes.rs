@@ -8,48 +8,13 @@ use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::Outcomes;
 use crosstap_timing::{SECOND, SteadyTime};
 
-use super::Node;
+use super::LagTracker;
+use crate::state::ClusterState;
 
 /// How long data may wait unremarked, and for how long a loss is shown.
 const PATIENCE_US: u64 = 10 * SECOND;
 /// What is left of that for a late tap and the commit itself, after a batch and an interval of the default length.
 const SLACK_US: u64 = 6 * SECOND;
-
-impl Node {
-    pub(super) fn review_outcomes(&mut self) {
-        let (cluster, now) = (&*self.cx.cluster, self.cx.now);
-        for id in 0..cluster.taps.len() {
-            if let Some(beat) = &self.lags.of(id).last {
-                self.outcomes.handle_counters(id as TapId, &beat.counters, now);
-            }
-        }
-        let committed_us = cluster.lowest_position_us();
-        for (id, tap) in cluster.taps.iter().enumerate() {
-            let reached_us = self.lags.present_us(now).max(self.lags.of(id).watermark_us());
-            let gaps_us = cluster.gap_us(id as TapId);
-            self.outcomes.handle_gaps(
-                id as TapId,
-                reached_us.filter(|_| tap.is_live()),
-                gaps_us,
-                committed_us,
-                now,
-            );
-        }
-        let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed_us));
-        let sent_us = taps().filter_map(|(id, tap)| tap.until_us.or(self.lags.of(id).watermark_us()));
-        let is_live = taps().any(|(_, tap)| tap.is_live());
-        let sight = Sight {
-            committed_us,
-            is_live,
-            present_us: self.lags.present_us(now).filter(|_| is_live),
-            sent_us: sent_us.max().unwrap_or(0),
-            cycle_us: cluster.layout.step_us + self.tuning.commit_interval_us,
-            evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,
-            outbox: &mut cluster.outbox().map(|file| file.object.id),
-        };
-        self.outcomes.review(sight, now);
-    }
-}
 
 /// What a node knows of the cluster at one moment.
 struct Sight<'a> {
@@ -67,7 +32,7 @@ struct Sight<'a> {
 }
 
 #[derive(Default)]
-pub(super) struct OutcomeWatch {
+pub(crate) struct OutcomeWatch {
     losses: BTreeMap<TapId, Rises>,
     /// For each live tap, also the capture time at which it was first seen live. Time before its start is no loss.
     gaps: BTreeMap<TapId, (u64, Rises)>,
@@ -102,6 +67,39 @@ impl Rises {
 }
 
 impl OutcomeWatch {
+    pub fn watch(
+        &mut self,
+        cluster: &ClusterState,
+        lags: &LagTracker,
+        commit_interval_us: u64,
+        now: SteadyTime,
+    ) {
+        for id in 0..cluster.taps.len() {
+            if let Some(beat) = lags.of(id).last_heartbeat() {
+                self.handle_counters(id as TapId, &beat.counters, now);
+            }
+        }
+        let committed_us = cluster.lowest_position_us();
+        for (id, tap) in cluster.taps.iter().enumerate() {
+            let reached_us = lags.present_us(now).max(lags.of(id).watermark_us());
+            let gaps_us = cluster.gap_us(id as TapId);
+            self.handle_gaps(id as TapId, reached_us.filter(|_| tap.is_live()), gaps_us, committed_us, now);
+        }
+        let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed_us));
+        let sent_us = taps().filter_map(|(id, tap)| tap.until_us.or(lags.of(id).watermark_us()));
+        let is_live = taps().any(|(_, tap)| tap.is_live());
+        let sight = Sight {
+            committed_us,
+            is_live,
+            present_us: lags.present_us(now).filter(|_| is_live),
+            sent_us: sent_us.max().unwrap_or(0),
+            cycle_us: cluster.layout.step_us + commit_interval_us,
+            evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,
+            outbox: &mut cluster.outbox().map(|file| file.object.id),
+        };
+        self.review(sight, now);
+    }
+
     fn handle_counters(&mut self, tap: TapId, counters: &TapCounters, now: SteadyTime) {
         let lost = [counters.refused, counters.dropped, counters.capture_drops.unwrap_or(0)];
         self.losses.entry(tap).or_default().handle(lost.into_iter().fold(0, u64::saturating_add), now);

@@ -1,28 +1,20 @@
-//! The agents that are connected to this node: registering their feeds, holding them to their credit, and
-//! sending them acks.
+//! The agents that are connected to this node: registering their feeds, and sending them acks.
 
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 
-use super::credit::Grant;
 use super::succession::{Departure, Successor};
-use crate::node::io::{Context, LinkId, Output};
-use crate::node::shards::Shards;
+use super::turns::Turns;
+use crate::node::{Context, LinkId, Output, Shards};
 use crate::state::{ClusterState, Command, Tap, TapChange};
-use crosstap_protocol::credit::Outstanding;
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
-use crosstap_protocol::messages::{
-    Credit, DarkTaps, Data, FeedEnd, Heartbeat, Hello, MAX_MESSAGES_AHEAD, NodeAddress, ToTap,
-};
+use crosstap_protocol::messages::{DarkTaps, FeedEnd, Heartbeat, Hello, NodeAddress, ToTap};
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::{LEADER_FIRST_US, RETRY_US, SteadyTime};
 
-const CREDIT_SLACK_BYTES: u64 = 64 << 20;
-const CREDIT_SLACK_MESSAGES: usize = 8 * MAX_MESSAGES_AHEAD;
-
 #[derive(Default)]
-pub(in crate::node) struct TapSessions {
+pub(super) struct TapSessions {
     sessions: BTreeMap<LinkId, TapSession>,
     departures: BTreeMap<TapId, Departure>,
     pub dark: DarkTaps,
@@ -47,14 +39,11 @@ struct TapSession {
     is_queued: bool,
     told_until_us: Option<u64>,
     watermark_us: u64,
-    received_messages: u64,
-    /// What it has sent ahead of the analysis.
-    ahead: Outstanding,
 }
 
 /// The tap that a link feeds, and which of that tap's successive feeds it is.
 #[derive(Clone, Copy)]
-pub(in crate::node) struct RegisteredFeed {
+pub(crate) struct RegisteredFeed {
     pub tap: TapId,
     pub incarnation: u32,
 }
@@ -69,7 +58,7 @@ struct Waiting {
 /// The inputs to one review of all sessions, and the changes that it proposes.
 struct Review<'a> {
     shards: &'a Shards,
-    grant: Grant<'a>,
+    turns: &'a mut Turns,
     leads: bool,
     /// The feeds whose agents are connected, with their taps.
     feeds: Vec<(TapId, u64)>,
@@ -87,7 +76,7 @@ impl TapSessions {
         self.sessions.insert(link, TapSession { name, ..TapSession::default() });
     }
 
-    fn close(&mut self, link: LinkId) {
+    pub fn close(&mut self, link: LinkId) {
         self.sessions.remove(&link);
     }
 
@@ -108,14 +97,12 @@ impl TapSessions {
         self.sessions.get(&link)?.registered
     }
 
-    /// Whether a new agent of this tap is waiting for the cluster state to register its feed.
     pub fn is_registering(&self, tap: &Tap) -> bool {
         self.sessions.values().any(|session| {
             session.hello.is_some() && session.registered.is_none() && session.name == tap.spec.name
         })
     }
 
-    /// Whether the link is an agent's, of a tap that is declared and not retired.
     pub fn is_in_service(&self, cluster: &ClusterState, link: LinkId) -> bool {
         let session = self.sessions.get(&link).filter(|session| session.hello.is_some());
         session
@@ -142,25 +129,6 @@ impl TapSessions {
         }
     }
 
-    /// Closes the link of a tap that is far past its credit. The slack covers what was in flight when the
-    /// credit last changed.
-    pub fn admits(&mut self, cx: &mut Context, id: LinkId, data: &Data, credit: Credit) -> bool {
-        let Some(session) = self.sessions.get_mut(&id) else { return false };
-        session.received_messages += 1;
-        session.ahead.forget_before((credit.analysed_us + 1, ShardId(0)));
-        let admitted = data.step_start_us == cx.cluster.layout.floor(data.step_start_us)
-            && session.ahead.bytes() <= 2 * credit.share_bytes + CREDIT_SLACK_BYTES
-            && session.ahead.messages() <= CREDIT_SLACK_MESSAGES;
-        let bytes = data.parts.iter().map(|part| part.slice.len() as u64).sum();
-        session.ahead.push((data.step_start_us, ShardId(0)), bytes);
-        if !admitted {
-            tracing::warn!("tap {} has sent data off the grid, or far past its credit", session.name);
-            cx.emit(Output::CloseTap { link: id });
-            self.close(id);
-        }
-        admitted
-    }
-
     pub fn handle_heartbeat(&mut self, link: LinkId, beat: &Heartbeat) {
         if let Some(session) = self.sessions.get_mut(&link) {
             (session.end, session.watermark_us) = (beat.end, beat.watermark_us);
@@ -178,7 +146,14 @@ impl TapSessions {
     /// Compares every session with the cluster state, and proposes the changes that they wait for. `leads`
     /// says that the state is known to be current. Without that, a tap is rejected only for a reason that
     /// cannot have changed.
-    pub fn review(&mut self, cx: &mut Context, shards: &Shards, grant: Grant, max_lag_us: u64, leads: bool) {
+    pub fn review(
+        &mut self,
+        cx: &mut Context,
+        shards: &Shards,
+        turns: &mut Turns,
+        max_lag_us: u64,
+        leads: bool,
+    ) {
         let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
         let nodes_changed = !nodes().eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
         if nodes_changed {
@@ -187,7 +162,7 @@ impl TapSessions {
         let has_news = std::mem::replace(&mut self.max_lag_us, max_lag_us) != max_lag_us || nodes_changed;
         let mut review = Review {
             shards,
-            grant,
+            turns,
             leads,
             feeds: self
                 .sessions
@@ -218,13 +193,8 @@ impl TapSessions {
         }
     }
 
-    /// Goes to every link, since it also shows the tap that the node is alive.
-    pub fn send_to_all(&self, cx: &mut Context, message: &ToTap) {
-        self.sessions.keys().for_each(|&link| cx.emit(Output::ToTap { link, message: message.clone() }));
-    }
-
-    pub fn send_credit(&self, cx: &mut Context, grant: Grant) {
-        self.sessions.iter().for_each(|(&link, session)| session.send_credit(cx, link, grant));
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.sessions.keys().copied()
     }
 
     pub fn send_acks(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {
@@ -235,10 +205,6 @@ impl TapSessions {
 impl TapSession {
     fn tap_id(&self, cluster: &ClusterState) -> Option<TapId> {
         self.registered.map(|registered| registered.tap).or_else(|| cluster.tap_named(&self.name))
-    }
-
-    fn send_credit(&self, cx: &mut Context, link: LinkId, grant: Grant) {
-        cx.emit(Output::ToTap { link, message: grant.message(link, self.received_messages) });
     }
 
     /// Returns false if the tap has been turned away.
@@ -257,6 +223,7 @@ impl TapSession {
                 link: id,
                 message: ToTap::Rejected(format!("tap {} {reason}", self.name)),
             });
+            review.turns.close(id);
             return false;
         }
         let (Some(tap_id), Some(tap)) = (tap_id, tap.filter(|tap| !tap.retired)) else {
@@ -303,7 +270,7 @@ impl TapSession {
     }
 
     /// Sends the registered feed what it has not been told yet.
-    fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &Review) {
+    fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &mut Review) {
         let is_new =
             self.registered.replace(RegisteredFeed { tap: tap_id, incarnation: tap.incarnation }).is_none();
         let (took_over, until_us) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us);
@@ -321,7 +288,7 @@ impl TapSession {
             cx.emit(Output::ToTap { link, message });
         }
         if is_new {
-            self.send_credit(cx, link, review.grant);
+            cx.emit(Output::ToTap { link, message: review.turns.open(link, cx.now) });
             self.send_acks(cx, link, review.shards, &review.shards.ids());
         }
     }

@@ -10,13 +10,13 @@ use crosstap_timing::{EXPORT_ALLOWANCE_US, SteadyTime};
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
 #[derive(Clone, Copy)]
-pub(in crate::node) struct BothClocks {
+pub(crate) struct BothClocks {
     pub steady: SteadyTime,
     pub wall_us: u64,
 }
 
 /// When the deadline of a record began. Recorded traffic has none.
-pub(in crate::node) fn start_us(
+pub(crate) fn start_us(
     cluster: &ClusterState,
     lags: &LagTracker,
     now: BothClocks,

@@ -1,0 +1,92 @@
+//! The turns that are on their way over the node's link, and how many it has room for.
+//!
+//! TCP shares a full link by streams. If all taps sent their backlog at once, the few streams that bring other nodes'
+//! copies would get next to nothing, and every commit would wait for them. So only a few taps send at a time.
+
+use std::collections::BTreeMap;
+
+use crosstap_timing::{LINK_TIMEOUT_US, SECOND, SteadyTime};
+
+use super::ClusterSize;
+use crate::node::LinkId;
+
+/// Copies come on a stream from each node, and a large one on this many more. As many turns leave them half the link.
+const EXTRA_COPY_STREAMS: u64 = 3;
+/// From how many nodes at once a tap has a turn, on average. With fewer, its own link would often stand idle.
+const TURNS_PER_TAP: u64 = 2;
+/// A turn begins with an idle round trip. Those of one step may add up to one part in this many of its length.
+const IDLE_ONE_IN: u64 = 4;
+/// The mean round trip is of about so many turns.
+const ROUND_TRIPS_AVERAGED: u64 = 16;
+
+/// A turn is slow for its tap's own reasons if it lasts this long, and also so many times as long as it would at the
+/// best rate of any recent turn. Where the node's link is full, all turns are slow alike.
+const SLOW_TURN_US: u64 = SECOND;
+const SLOW_TURN_FACTOR: u64 = 4;
+const BEST_RATE_MEMORY_US: u64 = 10 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Inflow {
+    turns: BTreeMap<LinkId, Flight>,
+    /// Turns that no longer keep others waiting.
+    slow_turns: BTreeMap<LinkId, Flight>,
+    round_trip_us: u64,
+    best_bytes_per_second: u64,
+    best_at: SteadyTime,
+    busy_since: Option<SteadyTime>,
+    busy_us: u64,
+}
+
+struct Flight {
+    began_at: SteadyTime,
+    bytes: u64,
+}
+
+impl Inflow {
+    pub fn is_full(&self, ClusterSize { taps, nodes, step_us }: ClusterSize) -> bool {
+        let for_copies = nodes + EXTRA_COPY_STREAMS;
+        let for_tap_links = (TURNS_PER_TAP * taps).div_ceil(nodes.max(1));
+        let for_distance = (IDLE_ONE_IN * self.round_trip_us * taps).div_ceil(step_us);
+        self.turns.len() as u64 >= for_copies.max(for_tap_links).max(for_distance)
+    }
+
+    pub fn begin(&mut self, link: LinkId, bytes: u64, now: SteadyTime) {
+        self.turns.insert(link, Flight { began_at: now, bytes });
+    }
+
+    /// Ends a turn, and learns from how long it took.
+    pub fn end(&mut self, link: LinkId, unused_bytes: u64, round_trip_us: u64, now: SteadyTime) {
+        self.round_trip_us =
+            (self.round_trip_us * (ROUND_TRIPS_AVERAGED - 1) + round_trip_us) / ROUND_TRIPS_AVERAGED;
+        if let Some(flight) = self.turns.remove(&link).or_else(|| self.slow_turns.remove(&link)) {
+            let bytes_per_second = (flight.bytes - unused_bytes) * SECOND / (now - flight.began_at).max(1);
+            if bytes_per_second >= self.best_bytes_per_second || now - self.best_at > BEST_RATE_MEMORY_US {
+                (self.best_bytes_per_second, self.best_at) = (bytes_per_second, now);
+            }
+        }
+    }
+
+    pub fn forget(&mut self, link: LinkId) {
+        self.turns.remove(&link);
+        self.slow_turns.remove(&link);
+    }
+
+    /// A tap that is cut off or on a narrow link keeps its turn, but must not keep the others waiting.
+    pub fn set_slow_turns_aside(&mut self, now: SteadyTime) {
+        let is_slow = |_: &LinkId, flight: &mut Flight| {
+            let best_us = (flight.bytes * SECOND).checked_div(self.best_bytes_per_second).unwrap_or(0);
+            now - flight.began_at > (SLOW_TURN_FACTOR * best_us).clamp(SLOW_TURN_US, LINK_TIMEOUT_US)
+        };
+        self.slow_turns.extend(self.turns.extract_if(.., is_slow));
+    }
+
+    /// Says whether a tap now waits for nothing but room on the link.
+    pub fn set_busy(&mut self, is_busy: bool, now: SteadyTime) {
+        self.busy_us +=
+            std::mem::replace(&mut self.busy_since, is_busy.then_some(now)).map_or(0, |since| now - since);
+    }
+
+    pub fn busy_us(&self) -> u64 {
+        self.busy_us
+    }
+}

@@ -1,0 +1,225 @@
+//! Gives taps their turns to send slices: the oldest first, as far as the node's memory and its link have room.
+//!
+//! `journal/turns.md` has the reasons and the measurements.
+
+mod inflow;
+mod room;
+#[cfg(test)]
+mod tests;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::messages::{Data, ToTap};
+use crosstap_protocol::turn::{Ask, Place, Turn};
+use crosstap_timing::{HEARTBEAT_US, ROUND_TRIP_US, SteadyTime};
+use inflow::Inflow;
+use room::{Held, Room};
+
+use crate::node::LinkId;
+use crate::settings::Tuning;
+use crate::state::ClusterState;
+
+/// No step is this large. It keeps sums of what taps claim from overflowing.
+const MAX_STEP_BYTES: u64 = 1 << 40;
+
+/// Call [`poll`](Self::poll) until it has nothing more after any other call.
+pub(super) struct Turns {
+    me: NodeId,
+    size: ClusterSize,
+    links: BTreeMap<LinkId, Link>,
+    /// The links that have asked, in the order in which they are served.
+    queue: BTreeSet<(Place, Rank, LinkId)>,
+    room: Room,
+    inflow: Inflow,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct ClusterSize {
+    taps: u64,
+    nodes: u64,
+    step_us: u64,
+}
+
+impl ClusterSize {
+    pub fn of(cluster: &ClusterState) -> ClusterSize {
+        let taps = cluster.taps.iter().filter(|tap| !tap.retired).count() as u64;
+        ClusterSize { taps, nodes: cluster.counted_nodes().count() as u64, step_us: cluster.layout.step_us }
+    }
+}
+
+/// Orders the taps that ask for the same slices. It differs from node to node. Otherwise all nodes would call on the
+/// same few taps at once, whose own links would then be the bottleneck.
+type Rank = u64;
+
+struct Link {
+    rank: Rank,
+    /// The least time in which a turn has been answered.
+    round_trip_us: u64,
+    /// The last step that it has asked for, and that step's size.
+    step: Option<(u64, u64)>,
+    held: Held,
+    standing: Turn,
+    state: State,
+}
+
+#[derive(Clone, Copy)]
+enum State {
+    Idle,
+    Waiting { ask: Ask, since: SteadyTime, is_told: bool },
+    Sending { turn: Turn, since: SteadyTime },
+}
+
+/// A tap has sent data without a turn, or far more than it asked for.
+#[derive(Debug, PartialEq)]
+pub(super) struct OutOfTurn;
+
+impl Turns {
+    pub fn new(me: NodeId, tuning: &Tuning, size: ClusterSize) -> Turns {
+        Turns {
+            me,
+            size,
+            links: BTreeMap::new(),
+            queue: BTreeSet::new(),
+            room: Room::new(tuning, size.taps),
+            inflow: Inflow::default(),
+        }
+    }
+
+    pub fn set_cluster_size(&mut self, size: ClusterSize) {
+        self.size = size;
+        self.room.share_among(size.taps);
+    }
+
+    /// Takes the first slices that the node has yet to analyse. `None` if it has no shard.
+    pub fn handle_progress(&mut self, awaited: Option<Place>) {
+        self.room.handle_progress(awaited);
+    }
+
+    /// Returns the empty turn that measures the link's round trip.
+    pub fn open(&mut self, id: LinkId, now: SteadyTime) -> ToTap {
+        let (rank, turn) =
+            (BuildHasherDefault::<DefaultHasher>::new().hash_one((self.me.0, id)), Turn::new(0));
+        let state = State::Sending { turn, since: now };
+        self.links.insert(
+            id,
+            Link {
+                rank,
+                round_trip_us: ROUND_TRIP_US,
+                step: None,
+                held: Held::default(),
+                standing: Turn::default(),
+                state,
+            },
+        );
+        ToTap::Turn { turn, waited_us: 0 }
+    }
+
+    pub fn close(&mut self, id: LinkId) {
+        let Some(link) = self.links.remove(&id) else { return };
+        self.room.resize_step(link.step.map_or(0, |(_, bytes)| bytes), 0);
+        self.inflow.forget(id);
+        match link.state {
+            State::Idle => {}
+            State::Waiting { ask, .. } => _ = self.queue.remove(&(ask.from, link.rank, id)),
+            State::Sending { turn, .. } => self.room.release(turn.left_bytes()),
+        }
+    }
+
+    pub fn handle_ask(&mut self, id: LinkId, mut ask: Ask, now: SteadyTime) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        ask.step_bytes = ask.step_bytes.clamp(1, MAX_STEP_BYTES);
+        link.state = match link.state {
+            State::Idle => State::Waiting { ask, since: now, is_told: false },
+            State::Waiting { ask: earlier, since, is_told } => {
+                self.queue.remove(&(earlier.from, link.rank, id));
+                State::Waiting { ask, since, is_told }
+            }
+            // It has crossed the turn, after which the tap asks again if it has to.
+            State::Sending { .. } => return,
+        };
+        self.queue.insert((ask.from, link.rank, id));
+        if link.step.is_none_or(|(start_us, _)| start_us != ask.from.0) {
+            let last = link.step.replace((ask.from.0, ask.step_bytes));
+            self.room.resize_step(last.map_or(0, |(_, bytes)| bytes), ask.step_bytes);
+        }
+    }
+
+    pub fn handle_data(&mut self, id: LinkId, data: &Data, now: SteadyTime) -> Result<(), OutOfTurn> {
+        let link = self.links.get_mut(&id).ok_or(OutOfTurn)?;
+        // A message's slices share its memory, which is freed with the last of them.
+        let last_shard = data.parts.iter().map(|part| part.shard).max().unwrap_or(ShardId(0));
+        self.room.hold(&mut link.held, (data.step_start_us, last_shard), data.cost_bytes())?;
+        match link.state {
+            State::Sending { turn, since } => {
+                let rest = turn.after(data);
+                link.round_trip_us = link.round_trip_us.min(now - since);
+                link.state = State::Sending { turn: rest, since };
+                self.room.release(turn.left_bytes() - rest.left_bytes());
+                if rest.is_over() {
+                    self.end_turn(id, now);
+                }
+            }
+            _ if link.standing.covers(data.cost_bytes()) => link.standing = link.standing.after(data),
+            _ => return Err(OutOfTurn),
+        }
+        Ok(())
+    }
+
+    pub fn end_turn(&mut self, id: LinkId, now: SteadyTime) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let State::Sending { turn, since } = link.state else { return };
+        (link.state, link.round_trip_us) = (State::Idle, link.round_trip_us.min(now - since));
+        self.room.release(turn.left_bytes());
+        self.inflow.end(id, turn.left_bytes(), link.round_trip_us, now);
+    }
+
+    /// The next turn to give.
+    pub fn poll(&mut self, now: SteadyTime) -> Option<(LinkId, ToTap)> {
+        let next = self.next_in_line();
+        let is_link_full = next.is_some() && self.inflow.is_full(self.size);
+        self.inflow.set_busy(is_link_full, now);
+        let (id, bytes, since) = next.filter(|_| !is_link_full)?;
+        let (link, turn) = (self.links.get_mut(&id)?, Turn::new(bytes));
+        self.queue.pop_first();
+        self.room.reserve(bytes);
+        self.inflow.begin(id, bytes, now);
+        link.state = State::Sending { turn, since: now };
+        Some((id, ToTap::Turn { turn, waited_us: now - since + link.round_trip_us }))
+    }
+
+    /// Renews standing turns, and tells the taps that have waited long that the time is the cluster's. They cannot know
+    /// that their link has delivered the request.
+    pub fn tick(&mut self, now: SteadyTime, mut send: impl FnMut(LinkId, ToTap)) {
+        self.inflow.set_slow_turns_aside(now);
+        let standing_bytes = self.room.has_room_for_standing_turns().then(|| self.room.standing_bytes());
+        for (&id, link) in &mut self.links {
+            if let Some(more) = standing_bytes.and_then(|bytes| link.standing.renewal(bytes)) {
+                link.standing.extend(more);
+                send(id, ToTap::Standing(more));
+            }
+            if let State::Waiting { since, is_told, .. } = &mut link.state
+                && now - *since >= HEARTBEAT_US
+                && !std::mem::replace(is_told, true)
+            {
+                send(id, ToTap::Wait { waited_us: now - *since + link.round_trip_us });
+            }
+        }
+    }
+
+    /// For how long in all a tap has had to wait for room on the link.
+    pub fn link_busy_us(&self) -> u64 {
+        self.inflow.busy_us()
+    }
+
+    /// The link with the oldest request, the size of its turn and when it asked, if there is memory for it.
+    fn next_in_line(&self) -> Option<(LinkId, u64, SteadyTime)> {
+        let &(_, _, id) = self.queue.first()?;
+        let link = self.links.get(&id)?;
+        let (State::Waiting { ask, since, .. }, (_, whole_bytes)) = (link.state, link.step?) else {
+            return None;
+        };
+        Some((id, self.room.turn_bytes(ask, whole_bytes, self.queue.len() == 1)?, since))
+    }
+}

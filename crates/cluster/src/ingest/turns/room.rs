@@ -1,0 +1,137 @@
+//! The memory for slices that wait for the analysis, and how large a turn fits in it.
+
+use std::collections::BTreeMap;
+
+use crosstap_protocol::messages::MAX_FEED_FRAME_BYTES;
+use crosstap_protocol::turn::{Ask, Place};
+
+use super::OutOfTurn;
+use crate::settings::Tuning;
+
+/// What keeping a data message costs beyond its slices.
+const MESSAGE_OVERHEAD_BYTES: u64 = 256;
+/// All standing turns together are one part in this many of the queue. No more can arrive unasked at once.
+const STANDING_ONE_IN: u64 = 32;
+
+pub(super) struct Room {
+    /// For all standing turns. The two limits below leave it out.
+    standing_bytes: u64,
+    /// The most that may be taken for the sake of later steps than the awaited one.
+    queue_bytes: u64,
+    /// The most for that step itself. It also leaves out the [shares](Self::share_bytes).
+    window_bytes: u64,
+    taps: u64,
+    /// The size of a step: the sum of those that the taps last asked for.
+    step_bytes: u64,
+    /// The first slices that the node has yet to analyse.
+    awaited: Option<Place>,
+    held: Held,
+    /// For turns whose slices have yet to arrive.
+    reserved_bytes: u64,
+}
+
+/// Data messages that have arrived and are not analysed, by their last slices.
+#[derive(Default)]
+pub(super) struct Held {
+    by_place: BTreeMap<Place, u64>,
+    bytes: u64,
+}
+
+impl Room {
+    pub fn new(tuning: &Tuning, taps: u64) -> Room {
+        let standing_bytes = tuning.queue_bytes() / STANDING_ONE_IN;
+        let queue_bytes = tuning.queue_bytes() - standing_bytes;
+        Room {
+            standing_bytes,
+            queue_bytes,
+            window_bytes: tuning.window_bytes() - standing_bytes - queue_bytes / 2,
+            taps: taps.max(1),
+            step_bytes: 0,
+            awaited: None,
+            held: Held::default(),
+            reserved_bytes: 0,
+        }
+    }
+
+    pub fn share_among(&mut self, taps: u64) {
+        self.taps = taps.max(1);
+    }
+
+    /// One tap's steps have changed in size.
+    pub fn resize_step(&mut self, from_bytes: u64, to_bytes: u64) {
+        self.step_bytes = self.step_bytes - from_bytes + to_bytes;
+    }
+
+    pub fn handle_progress(&mut self, awaited: Option<Place>) {
+        self.awaited = awaited;
+        self.held.free(awaited);
+    }
+
+    /// The size of the turn that `ask` can have now, if the tap's whole step has `whole_bytes`. `is_alone` says that no
+    /// other tap is waiting.
+    pub fn turn_bytes(&self, ask: Ask, whole_bytes: u64, is_alone: bool) -> Option<u64> {
+        let (awaited, share_bytes) = (self.awaited?, self.share_bytes());
+        // A shard needs every tap's slice. So of a step that does not fit, each tap sends the same part at a time.
+        // Two such parts fit, and one travels while the other is analysed.
+        let part_bytes =
+            u128::from(whole_bytes) * u128::from(self.window_bytes / 2) / u128::from(self.step_bytes.max(1));
+        let step_bytes = u128::from(ask.step_bytes).min(part_bytes.max(share_bytes.into())) as u64;
+        // Sparse traffic passes thousands of steps a second, which cannot each take a round trip.
+        let least_bytes = if is_alone { share_bytes } else { self.standing_bytes() };
+        let wanted_bytes = if ask.has_more { step_bytes.max(least_bytes) } else { step_bytes };
+        let limit_bytes = if ask.from.0 <= awaited.0 { self.window_bytes } else { self.queue_bytes };
+        let mut free_bytes = limit_bytes.saturating_sub(self.held.bytes + self.reserved_bytes);
+        // Only the awaited slices can free any memory, so they never wait for it.
+        if ask.from <= awaited {
+            free_bytes = free_bytes.max(share_bytes);
+        }
+        (free_bytes >= wanted_bytes.min(share_bytes)).then_some(wanted_bytes.min(free_bytes))
+    }
+
+    pub fn standing_bytes(&self) -> u64 {
+        self.standing_bytes / self.taps
+    }
+
+    /// They must not take the memory that a tap in line is waiting for.
+    pub fn has_room_for_standing_turns(&self) -> bool {
+        self.held.bytes + self.reserved_bytes + self.share_bytes() <= self.queue_bytes
+    }
+
+    pub fn reserve(&mut self, bytes: u64) {
+        self.reserved_bytes += bytes;
+    }
+
+    pub fn release(&mut self, bytes: u64) {
+        self.reserved_bytes -= bytes;
+    }
+
+    /// Counts a message, here and in what its link holds. No turns add up to as much as this refuses, unless a tap asks
+    /// for the awaited slices and then sends later ones.
+    pub fn hold(&mut self, of_link: &mut Held, place: Place, bytes: u64) -> Result<(), OutOfTurn> {
+        of_link.free(self.awaited);
+        if of_link.bytes > 2 * self.window_bytes + MAX_FEED_FRAME_BYTES as u64 {
+            return Err(OutOfTurn);
+        }
+        for held in [of_link, &mut self.held] {
+            *held.by_place.entry(place).or_default() += bytes + MESSAGE_OVERHEAD_BYTES;
+            held.bytes += bytes + MESSAGE_OVERHEAD_BYTES;
+        }
+        Ok(())
+    }
+
+    /// What each tap can always send from the awaited slice on. No turn is cut to less.
+    fn share_bytes(&self) -> u64 {
+        (self.queue_bytes / 2 / self.taps).max(1)
+    }
+}
+
+impl Held {
+    /// Frees what comes before `awaited`. A node without shards holds nothing.
+    fn free(&mut self, awaited: Option<Place>) {
+        while let Some(first) = self.by_place.first_entry()
+            && awaited.is_none_or(|awaited| *first.key() < awaited)
+        {
+            self.bytes -= first.remove();
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Sends one node its shards' slices over one link: it asks for turns, and fills them with data messages.
+
+use crosstap_slice::Grid;
+
+use super::shard_queue::ShardQueue;
+use crate::ids::ShardId;
+use crate::messages::{Data, Part, ToNode};
+use crate::turn::{Ask, Place, Turn};
+
+/// A data message takes no further slices past this size, so that heartbeats get through.
+pub(super) const MESSAGE_BYTES: usize = 2 << 20;
+/// A message's slices share its memory at the node. So a step goes in this many, unless they would be small, and the
+/// node frees each as soon as it has analysed those shards.
+const MESSAGES_PER_STEP: usize = 8;
+const SMALL_MESSAGE_BYTES: usize = 128 << 10;
+
+#[derive(Default)]
+pub(super) struct Sender {
+    /// In order.
+    shards: Vec<ShardId>,
+    /// What it has asked for since its last turn.
+    asked: Option<Place>,
+    /// Whether the node has said that the turn has to wait.
+    is_waiting: bool,
+    turn: Option<Turn>,
+    standing: Turn,
+}
+
+impl Sender {
+    pub fn shards(&self) -> &[ShardId] {
+        &self.shards
+    }
+
+    pub fn add(&mut self, shard: ShardId) {
+        self.shards.insert(self.shards.partition_point(|&other| other < shard), shard);
+    }
+
+    pub fn remove(&mut self, shard: ShardId) {
+        self.shards.retain(|&other| other != shard);
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.is_waiting
+    }
+
+    pub fn handle_wait(&mut self) {
+        self.is_waiting = true;
+    }
+
+    pub fn handle_turn(&mut self, turn: Turn) {
+        (self.asked, self.is_waiting, self.turn) = (None, false, Some(turn));
+    }
+
+    pub fn handle_standing(&mut self, more: Turn) {
+        self.standing.extend(more);
+    }
+
+    /// The start of the oldest step before `until_us` that one of the shards lacks, or else `until_us`.
+    pub fn sent_us(&self, queues: &[ShardQueue], until_us: u64) -> u64 {
+        self.first_unsent(queues, until_us).map_or(until_us, |(step_start_us, _)| step_start_us)
+    }
+
+    /// The next message towards sending the time before `until_us`. The oldest step goes first, and so do resends.
+    pub fn poll(
+        &mut self,
+        queues: &mut [ShardQueue],
+        until_us: u64,
+        settled_us: u64,
+        grid: Grid,
+    ) -> Option<ToNode> {
+        let turn = self.turn.take();
+        let first = self.first_unsent(queues, until_us).filter(|_| !turn.is_some_and(Turn::is_over));
+        let Some(from @ (step_start_us, _)) = first else { return turn.map(|_| ToNode::Yield) };
+        if turn.is_none() {
+            // It asks anew after a takeover, since the node then lacks older slices and may be waiting for just those.
+            if self.asked == Some(from) {
+                return None;
+            }
+            let step_bytes = self.step_bytes(queues, step_start_us);
+            // Once it has asked, the node counts all data against the turn that it may have sent already.
+            if self.asked.is_some() || !self.standing.covers(step_bytes) {
+                self.asked = Some(from);
+                return Some(ToNode::Ask(Ask {
+                    from,
+                    step_bytes,
+                    has_more: grid.floor(until_us - 1) > step_start_us,
+                }));
+            }
+        }
+        let parts = self.next_parts(queues, step_start_us, until_us, turn.unwrap_or(self.standing));
+        let data = Data { step_start_us, settled_us, parts };
+        match turn {
+            Some(turn) => self.turn = Some(turn.after(&data)).filter(|rest| !rest.is_over()),
+            None => self.standing = self.standing.after(&data),
+        }
+        Some(ToNode::Data(data))
+    }
+
+    /// The cost of what the shards lack of the step.
+    fn step_bytes(&self, queues: &[ShardQueue], step_start_us: u64) -> u64 {
+        let queues = self.shards.iter().map(|shard| &queues[shard.index()]);
+        queues.filter(|queue| queue.sent_us == step_start_us).map(ShardQueue::next_cost_bytes).sum()
+    }
+
+    fn first_unsent(&self, queues: &[ShardQueue], until_us: u64) -> Option<Place> {
+        let places = self.shards.iter().map(|&shard| (queues[shard.index()].sent_us, shard));
+        places.min().filter(|&(step_start_us, _)| step_start_us < until_us)
+    }
+
+    /// One message's worth of the step.
+    fn next_parts(
+        &self,
+        queues: &mut [ShardQueue],
+        step_start_us: u64,
+        until_us: u64,
+        turn: Turn,
+    ) -> Vec<Part> {
+        let (mut parts, mut bytes, mut cost_bytes) = (Vec::new(), 0, 0);
+        for &shard in &self.shards {
+            let queue = &mut queues[shard.index()];
+            let has_its_share = parts.len() * MESSAGES_PER_STEP >= self.shards.len();
+            let most_bytes = if has_its_share { SMALL_MESSAGE_BYTES } else { MESSAGE_BYTES };
+            if queue.sent_us == step_start_us && bytes < most_bytes && cost_bytes < turn.left_bytes() {
+                let part = queue.next_part(shard, until_us);
+                (bytes, cost_bytes) = (bytes + part.slice.len(), cost_bytes + part.cost_bytes());
+                parts.push(part);
+            }
+        }
+        parts
+    }
+}
