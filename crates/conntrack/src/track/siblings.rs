@@ -5,6 +5,7 @@
 //! is incomplete, that decision may be wrong, so the others' records must be partial too.
 
 mod flood;
+mod streak;
 
 use arrayvec::ArrayVec;
 use crosstap_packet::batch::{KeyPackets, SegmentBatch};
@@ -12,6 +13,7 @@ use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Bound, Connection, Fit, HalfOpen, Packets, Rules, Siblings, Sighting, flood_goes_on};
 
+use self::streak::Streak;
 use crate::booking::lines::next_line_us;
 use crate::dormant::Recall;
 use crate::event::CloseCause;
@@ -31,6 +33,7 @@ pub(crate) struct SiblingSet<'a, 'b, const N: usize> {
     hash: u64,
     /// Oldest first.
     slots: &'a mut Vec<u32>,
+    streak: Streak,
 }
 
 /// Why a connection's state may differ from what it would be with nothing missing.
@@ -53,7 +56,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     ) -> Self {
         slots.clear();
         store.find_hinted(key, hash, hint, |slot| slots.push(slot));
-        let mut siblings = SiblingSet { store, state, out, key, hash, slots };
+        let mut siblings = SiblingSet { store, state, out, key, hash, slots, streak: Streak::default() };
         if siblings.slots.len() > 1 {
             siblings.sort();
         }
@@ -63,12 +66,22 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Takes the key's packets in one batch.
     #[inline(always)]
     pub fn absorb_packets(&mut self, packets: KeyPackets) {
+        let mut few = ArrayVec::<_, { SegmentBatch::FEWEST_IN_LANES }>::new();
+        let packets = match packets {
+            KeyPackets::Lanes(mut lanes) if self.slots.is_empty() && lanes.left() < few.capacity() => {
+                while let Some(packet) = lanes.pop(Bound::NONE) {
+                    few.push(packet);
+                }
+                KeyPackets::Segments(&few)
+            }
+            packets => packets,
+        };
         let mut sightings = ArrayVec::<Sighting, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
         if let KeyPackets::Segments(segments) = packets {
             sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
             sightings.sort_by_key(|(_, segment)| segment.time_us);
         }
-        // A key in lanes is too long to be brief, but may continue a connection that was.
+        // A new key that is still in lanes is too long to be brief, but may continue a connection that was.
         if self.slots.is_empty()
             && self.store.absorb_brief((self.key, self.hash), &sightings, self.slots, self.state)
         {
@@ -108,6 +121,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             self.begin_flood(MAX_SIBLINGS - 1, tap, &segment);
         } else {
             self.place(tap, &segment, &{ *self.state.time.rules() });
+            self.extend_streak(packets, period);
         }
     }
 
@@ -379,8 +393,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     fn taint(&mut self, member: usize, now_us: u64) -> Option<Taint> {
         let mut since_us = self.exposed_since_us(member);
-        let earliest_us = self.state.time.silent_before_us(self.state.time.resumable_since_us(since_us));
-        if self.state.marks.has_outage(earliest_us..now_us + 1) {
+        if self.may_follow_outage(since_us, now_us) {
             let slot = self.slots[member];
             since_us = in_table!(&self.store.tables, slot, |table| open_exposure_us(
                 &table.get(slot).conn,
@@ -388,6 +401,13 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             ));
         }
         self.taint_since(since_us, member, now_us)
+    }
+
+    /// Whether an outage up to `now_us` may have hidden anything of a connection that is exposed `since_us`.
+    #[inline]
+    fn may_follow_outage(&mut self, since_us: u64, now_us: u64) -> bool {
+        let earliest_us = self.state.time.silent_before_us(self.state.time.resumable_since_us(since_us));
+        self.state.marks.has_outage(earliest_us..now_us.saturating_add(1))
     }
 
     #[inline]
@@ -529,6 +549,7 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
     }
 
     fn open(&mut self, tap: TapId, segment: &Segment, _rules: &Rules) -> usize {
+        self.streak = Streak::default();
         self.open_beside(tap, segment)
     }
 
@@ -548,6 +569,7 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
         let is_taken = is_compact(slot) && self.extend(slot, &mut &[(tap, segment)][..], Bound::NONE) > 0;
         if !is_taken {
             self.prepare_full(member);
+            self.streak.note_taker(member);
         }
         !is_taken
     }

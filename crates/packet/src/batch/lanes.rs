@@ -7,7 +7,9 @@ use fearless_simd::Level;
 use super::{Column, Columns, NEVER, SLOTS, TapSegment};
 use crate::{Side, TapId};
 
-/// With more lanes than this, sorting is faster than a search of them all for each packet.
+/// So many lanes are open, if there are as many.
+const FEW_LANES: usize = 8;
+/// With more open lanes than this, sorting is faster than a search of them all for each packet.
 const MOST_SEARCHED_LANES: usize = 24;
 
 /// Consecutive slots that hold packets of one direction at one tap, in the tap's order.
@@ -62,19 +64,25 @@ impl Lane {
     }
 }
 
+/// A long key may come as many lanes that follow each other in time. Only the earliest are *open*, so that the cost of a
+/// packet does not grow with the key's length.
 pub struct KeyLanes<'a> {
     pub columns: &'a mut Columns,
-    pub lanes: &'a mut [Lane],
     /// What [`Column::Time`] counts from.
     pub base_us: u64,
     /// The instructions to analyse them with. Every level gives the same result.
     pub level: Level,
+    /// The open ones, and then the others by their first packets.
+    lanes: &'a mut [Lane],
+    open: usize,
+    /// The [`Column::Order`] of the first packet in no open lane.
+    horizon: u32,
     left: usize,
     next_lane: usize,
     /// The [`Column::Time`] of the last packet.
     last_time: u32,
-    /// Of a key with many lanes, each packet's lane in the low half, from the last packet to the first.
-    turns: &'a [u64],
+    /// Once very many lanes are open, each packet's lane in the low half, from the last packet to the next.
+    turns: &'a mut Vec<u64>,
 }
 
 impl<'a> KeyLanes<'a> {
@@ -89,14 +97,29 @@ impl<'a> KeyLanes<'a> {
         for lane in lanes.iter().filter(|lane| !lane.is_empty()) {
             (left, last_time) = (left + lane.len(), columns.get(Column::Time, lane.end() - 1).max(last_time));
         }
-        turns.clear();
-        if lanes.len() > MOST_SEARCHED_LANES {
-            list_turns(columns, lanes, turns);
+        let (mut open, mut horizon) = (lanes.len(), NEVER);
+        if open > FEW_LANES {
+            lanes.sort_unstable_by_key(|lane| columns.get(Column::Order, lane.start()));
+            (open, horizon) = (0, 0);
         }
+        turns.clear();
+        let level = Level::new();
         let mut key =
-            KeyLanes { columns, lanes, base_us, level: Level::new(), left, next_lane: 0, last_time, turns };
+            KeyLanes { columns, base_us, level, lanes, open, horizon, left, next_lane: 0, last_time, turns };
         key.find_next_lane();
         key
+    }
+
+    /// They hold all packets up to [`order_at`](Self::order_at). Some may be empty.
+    #[inline(always)]
+    pub fn open_lanes(&self) -> &[Lane] {
+        &self.lanes[..self.open]
+    }
+
+    /// For a caller that advances the open lanes itself, and then calls [`note_taken`](Self::note_taken).
+    #[inline(always)]
+    pub fn open_mut(&mut self) -> (&mut Columns, &mut [Lane]) {
+        (self.columns, &mut self.lanes[..self.open])
     }
 
     /// How many packets have yet to be taken.
@@ -112,7 +135,7 @@ impl<'a> KeyLanes<'a> {
         self.find_next_lane();
     }
 
-    /// The position of the lane that has the next packet in (time, tap, position) order.
+    /// The position of the open lane that has the next packet in (time, tap, position) order.
     #[inline(always)]
     pub fn next_lane(&self) -> Option<usize> {
         (self.left > 0).then_some(self.next_lane)
@@ -120,13 +143,44 @@ impl<'a> KeyLanes<'a> {
 
     #[inline(always)]
     fn find_next_lane(&mut self) {
-        let mut turn = self.turns.get(self.left.wrapping_sub(1)).copied().unwrap_or(u64::MAX);
-        if self.turns.is_empty() {
-            for (lane, at) in self.lanes.iter().zip(0..) {
-                turn = turn.min(u64::from(self.columns.get(Column::Order, lane.start())) << 32 | at);
+        let turn = match self.turns.get(self.left.wrapping_sub(1)) {
+            Some(&turn) => turn,
+            None => self.search_open_lanes(),
+        };
+        self.next_lane = turn as u32 as usize;
+        if (turn >> 32) as u32 > self.horizon {
+            self.open_more();
+        }
+    }
+
+    #[inline(always)]
+    fn search_open_lanes(&self) -> u64 {
+        let mut turn = u64::MAX;
+        for (lane, at) in self.open_lanes().iter().zip(0..) {
+            turn = turn.min(u64::from(self.columns.get(Column::Order, lane.start())) << 32 | at);
+        }
+        turn
+    }
+
+    /// Drops the lanes that have ended, and opens at least one.
+    #[inline(never)]
+    fn open_more(&mut self) {
+        let mut ended = 0;
+        for at in 0..self.open {
+            if self.lanes[at].is_empty() {
+                self.lanes.swap(at, ended);
+                ended += 1;
             }
         }
-        self.next_lane = turn as u32 as usize;
+        self.lanes = &mut std::mem::take(&mut self.lanes)[ended..];
+        self.open = (self.open - ended + 1).max(FEW_LANES).min(self.lanes.len());
+        if self.open > MOST_SEARCHED_LANES {
+            self.open = self.lanes.len();
+            list_turns(self.columns, self.lanes, self.turns);
+        }
+        self.horizon =
+            self.lanes.get(self.open).map_or(NEVER, |lane| self.columns.get(Column::Order, lane.start()));
+        self.find_next_lane();
     }
 
     /// The next packet of a lane that has one.
@@ -142,11 +196,11 @@ impl<'a> KeyLanes<'a> {
         self.note_taken(1);
     }
 
-    /// The [`Column::Order`] of the first packet at or after `time_us`, or else [`NEVER`].
+    /// The [`Column::Order`] of the first packet at or after `time_us` or in no open lane, or else [`NEVER`].
     #[inline(always)]
     pub fn order_at(&self, time_us: u64) -> u32 {
         match time_us.saturating_sub(self.base_us) {
-            time if time > self.last_time.into() => NEVER,
+            time if time > self.last_time.into() => self.horizon,
             time => self.search_order(time as u32),
         }
     }
@@ -157,7 +211,7 @@ impl<'a> KeyLanes<'a> {
             let times = &self.columns.column(Column::Time)[lane.start()..lane.end()];
             self.columns.get(Column::Order, lane.start() + times.partition_point(|&own| own < time))
         };
-        self.lanes.iter().map(first).min().unwrap_or(NEVER)
+        self.open_lanes().iter().map(first).fold(self.horizon, u32::min)
     }
 }
 

@@ -8,12 +8,14 @@
 mod discontinuity;
 mod siblings;
 pub mod timestamps;
+mod unclaimed;
 
 use crosstap_packet::{Flags, Segment, Side, TapId};
 
 use self::discontinuity::Discontinuity;
 pub use self::discontinuity::Resemblance;
 pub use self::siblings::Siblings;
+pub use self::unclaimed::Unclaimed;
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary, is_refusal};
 use crate::fit::timestamps::Timestamps;
@@ -377,15 +379,20 @@ fn place_in(
     next: SeqNumber,
     bytes: u64,
 ) -> Place {
-    let reach = bytes.clamp(MAX_JUMP.into(), (MAX_WINDOW + MAX_WINDOW / 2).into()) as u32;
     let distance = number.distance_to(next);
     match first {
-        _ if distance > reach => Place::Far,
+        _ if distance > reach(bytes) => Place::Far,
         _ if number.offset_from(next) >= 0 => Place::Near(distance),
         Some(first) if first.is_after(number) && first_is_syn => Place::Outside,
         Some(first) if first.is_after(number) => Place::Near(distance),
         _ => Place::Near(cost_from(next, number)),
     }
+}
+
+/// How far from the edge of a stream that has carried `bytes` a number is still near.
+#[inline]
+fn reach(bytes: u64) -> u32 {
+    bytes.clamp(MAX_JUMP.into(), (MAX_WINDOW + MAX_WINDOW / 2).into()) as u32
 }
 
 /// A number behind `next` costs an eighth of one as far ahead, since retransmissions are commoner than gaps.

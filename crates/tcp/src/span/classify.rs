@@ -1,11 +1,11 @@
 //! Compares each packet of a lane with the one before it, sixteen at a time.
 
 use crosstap_packet::batch::{Column, Columns, WIDTH, misc, shape};
-use crosstap_packet::{Flags, Marks, Side};
+use crosstap_packet::{Flags, Marks, Side, set_bits};
 use fearless_simd::prelude::*;
 use fearless_simd::{mask32x16, u32x16};
 
-use super::{Part, Span};
+use super::{Part, Span, before_first};
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{MAX_JUMP, SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{MAX_UNMERGED_BYTES, SWEEP_BITS};
@@ -88,20 +88,15 @@ impl<S: Simd> Span<'_, S> {
             } else {
                 self.load(Column::Notes, slot)
             };
-            let found = (classes & (stops | class::MAY_BE_COPY)).simd_ne(0)
-                | self.load(Column::Order, slot).simd_ge(self.limit);
-            let found = found.to_bitmask();
-            if found == 0 {
-                slot += WIDTH;
-            } else {
-                slot += found.trailing_zeros() as usize;
-                let is_stop = (self.get(Column::Notes, slot) & stops != 0) | (self.order(slot) >= self.limit);
-                if is_stop || repeats_fingerprint(self.columns, slot, part.start, before.fingerprint) {
-                    break;
-                }
-                slot += 1;
+            let found = (classes & stops).simd_ne(0) | self.load(Column::Order, slot).simd_ge(self.limit);
+            let mut count = before_first(found.to_bitmask());
+            let doubted = (classes & class::MAY_BE_COPY).simd_ne(0).to_bitmask() & ((1 << count) - 1);
+            if doubted != 0 {
+                let latest = (slot == part.start).then_some(before.fingerprint);
+                count = find_copy(self.columns, slot, doubted, latest).unwrap_or(count);
             }
-            if slot >= furthest {
+            slot += count;
+            if count < WIDTH || slot >= furthest {
                 break;
             }
         }
@@ -163,11 +158,28 @@ impl<S: Simd> Span<'_, S> {
     }
 }
 
-/// Whether a packet has the fingerprint of the one before it. That of the packet before `start` is `latest`.
+/// Finds the first of a vector's `doubted` packets that has the fingerprint of the one before it, and clears the doubt
+/// of those that it passes. `latest` stands for the packet before a span's first.
 #[inline(never)]
-fn repeats_fingerprint(columns: &Columns, slot: usize, start: usize, latest: Fingerprint) -> bool {
-    let fingerprint = |slot| Fingerprint::of(&columns.segment(slot, Side::Low, 0));
-    fingerprint(slot) == if slot == start { latest } else { fingerprint(slot - 1) }
+fn find_copy(
+    columns: &mut Columns,
+    first: usize,
+    doubted: u64,
+    latest: Option<Fingerprint>,
+) -> Option<usize> {
+    let fingerprint = |columns: &Columns, slot| Fingerprint::of(&columns.segment(slot, Side::Low, 0));
+    let mut known = latest.map(|latest| (first - 1, latest));
+    set_bits(doubted).find(|&at| {
+        let (slot, own) = (first + at, fingerprint(columns, first + at));
+        let earlier = match known.replace((slot, own)) {
+            Some((known_slot, known)) if known_slot == slot - 1 => known,
+            _ => fingerprint(columns, slot - 1),
+        };
+        if own != earlier {
+            columns.set(Column::Notes, slot, columns.get(Column::Notes, slot) & !class::MAY_BE_COPY);
+        }
+        own == earlier
+    })
 }
 
 #[inline(always)]

@@ -10,7 +10,7 @@ use crosstap_packet::{Flags, Segment, Side};
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 
-use super::{Span, Way, class};
+use super::{Part, Span, Way, class};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, PairMut, SeenFlags};
 use crate::rtt::{BULK_BYTES, Wake, is_midstream};
@@ -19,101 +19,169 @@ use crate::sequence::SWEEP_BITS;
 impl FullState {
     /// It leaves each direction's numbers, bytes and time at some moment of the span.
     #[inline(always)]
-    pub(super) fn time_span<S: Simd>(&mut self, span: &Span<S>, [low, high]: &[Way; 2], rules: &Rules) {
-        let sent = |way: &Way| span.bytes(way.lead().start, way.lead().end);
+    pub(super) fn time_span<S: Simd, const PARTS: usize>(
+        &mut self,
+        span: &mut Span<S>,
+        [low, high]: &[Way<PARTS>; 2],
+        rules: &Rules,
+    ) {
+        let sent = |way: &Way<PARTS>| span.bytes(way.lead().start, way.lead().end);
         // Of a connection that is seen one way, the lane of ACKs must not be cast as data.
         let is_high = (sent(high), low.lead().len()) > (sent(low), high.lead().len());
-        let (side, data_way, ack_way) = select(is_high, (Side::High, high, low), (Side::Low, low, high));
-        let PairMut { sender: data, peer: acks, rtt, .. } = self.pair_mut(side);
-        let (mut data_view, mut ack_view) =
-            (View::of(span, data_way, data, acks), View::of(span, ack_way, acks, data));
-        let (mut data_at, mut ack_at) = (data_way.timed, ack_way.timed);
-        loop {
-            let (is_data, order);
-            let ack_wake = acks.wake(data, data_view.is_bulk);
-            if data.sample.is_free() {
-                // The next data starts a sample, so it needs no search.
-                let data_order = span.order(data_at).min(span.limit);
-                ack_at = span.next_waking_ack(ack_at, data_order, ack_wake);
-                order = span.order(ack_at).min(data_order);
-                is_data = order == data_order;
+        let side = select(is_high, Side::High, Side::Low);
+        let (low, high) =
+            (&mut View::of(span, low, &self.halves[0]), &mut View::of(span, high, &self.halves[1]));
+        let views = if is_high { [high, low] } else { [low, high] };
+        time_roles(
+            Span { columns: span.columns, lanes: &mut [], ..*span },
+            self.pair_mut(side),
+            views,
+            rules,
+        );
+    }
+}
+
+/// The sender of `pair` and the first view are those of the data.
+#[inline(never)]
+fn time_roles<S: Simd>(span: Span<S>, pair: PairMut, [data_view, ack_view]: [&mut View; 2], rules: &Rules) {
+    span.simd.vectorize(
+        #[inline(always)]
+        move || {
+            let (span, is_midstream) = (&{ span }, is_midstream(pair.sender, pair.peer));
+            let (data_at, ack_at) = (data_view.timed, ack_view.timed);
+            let mut roles = Roles { pair, data_view, ack_view, data_at, ack_at, is_midstream };
+            // The arms do the same. But where the sample is known, the compiler drops most terms of the search.
+            #[allow(clippy::if_same_then_else)]
+            while if roles.pair.sender.sample.is_free() {
+                roles.time_next_data(span, rules)
+            } else if roles.pair.sender.sample.awaits_ack() {
+                roles.time_next_waking(span, rules)
             } else {
-                let ack_next = span.next_waking_ack(ack_at, span.limit, ack_wake);
-                let ack_order = span.order(ack_next).min(span.limit);
-                data_at = span.next_waking_data(data_at, ack_order, data.wake(acks, ack_view.is_bulk));
-                is_data = span.order(data_at) < ack_order;
-                if is_data {
-                    order = span.order(data_at);
-                    ack_at = span.seek(ack_at, order);
-                } else {
-                    (order, ack_at) = (ack_order, ack_next);
-                }
-            }
-            if order == span.limit {
-                return;
-            }
-            if is_data {
-                ack_view.show(span, acks, ack_at, order);
-                PairMut { side, sender: data, peer: acks, rtt }.time_slot(span, data_at, rules);
-                data_at += 1;
-            } else {
-                data_view.show(span, data, data_at, order);
-                PairMut { side: side.other(), sender: acks, peer: data, rtt }.time_slot(span, ack_at, rules);
-                ack_at += 1;
+                roles.time_next_waking(span, rules)
+            } {}
+        },
+    );
+}
+
+struct Roles<'a, 'b> {
+    /// Its sender is that of the data.
+    pair: PairMut<'a>,
+    data_view: &'a mut View<'b>,
+    ack_view: &'a mut View<'b>,
+    /// The first slot of each timed lane that has not been passed.
+    data_at: usize,
+    ack_at: usize,
+    is_midstream: bool,
+}
+
+/// Each method shows the timing one packet, or returns false at the span's end.
+impl Roles<'_, '_> {
+    /// The next data will start a sample, so only the ACKs before it need a search.
+    #[inline(always)]
+    fn time_next_data<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
+        let data_order = span.order(self.data_at).min(span.limit);
+        if span.order(self.ack_at) < data_order {
+            let wake = self.pair.peer.wake(self.pair.sender, self.data_view.is_bulk);
+            self.ack_at = span.next_waking_ack(self.ack_at, data_order, wake);
+            if span.order(self.ack_at) < data_order {
+                return self.time_ack(span, rules);
             }
         }
+        data_order < span.limit && self.time_data(span, rules)
+    }
+
+    #[inline(always)]
+    fn time_next_waking<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
+        let (data, acks) = (&*self.pair.sender, &*self.pair.peer);
+        let ack_next = span.next_waking_ack(self.ack_at, span.limit, acks.wake(data, self.data_view.is_bulk));
+        let ack_order = span.order(ack_next).min(span.limit);
+        self.data_at = span.next_waking_data(self.data_at, ack_order, data.wake(acks, self.ack_view.is_bulk));
+        if span.order(self.data_at) < ack_order {
+            self.ack_at = span.seek(self.ack_at, span.order(self.data_at));
+            return self.time_data(span, rules);
+        }
+        self.ack_at = ack_next;
+        ack_order < span.limit && self.time_ack(span, rules)
+    }
+
+    #[inline(always)]
+    fn time_data<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
+        self.ack_view.show(span, self.pair.peer, self.ack_at, self.data_at, self.is_midstream);
+        self.pair.time_slot(span, self.data_at, rules);
+        self.data_at += 1;
+        true
+    }
+
+    #[inline(always)]
+    fn time_ack<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
+        let PairMut { side, sender: data, peer: acks, rtt } = &mut self.pair;
+        self.data_view.show(span, data, self.data_at, self.ack_at, self.is_midstream);
+        PairMut { side: side.other(), sender: acks, peer: data, rtt }.time_slot(span, self.ack_at, rules);
+        self.ack_at += 1;
+        true
     }
 }
 
 /// Makes a direction look as it did at some moment of a span, in every field that the timing reads of a peer.
 struct View<'a> {
-    way: &'a Way,
+    /// See [`Way::timed`].
+    timed: usize,
     /// It sends in bulk by the span's end.
     is_bulk: bool,
     /// The timing asks only whether its bytes exceed [`BULK_BYTES`]. Until they do, those of the copies count too.
-    counts_copies: bool,
+    counted_copies: &'a [Part],
     /// The place in its timed lane does not tell all.
     needs_search: bool,
     /// Where the last search of the leading lane ended.
     lead_next: usize,
-    is_midstream: bool,
     /// Its bytes, less its position.
     bytes: u64,
 }
 
 impl<'a> View<'a> {
     #[inline(always)]
-    fn of<S: Simd>(span: &Span<S>, way: &'a Way, sender: &HalfConnection, peer: &HalfConnection) -> View<'a> {
+    fn of<S: Simd, const PARTS: usize>(
+        span: &Span<S>,
+        way: &'a Way<PARTS>,
+        sender: &HalfConnection,
+    ) -> View<'a> {
         let bytes: u32 = way.parts().iter().map(|part| span.bytes(part.start, part.end)).sum();
         let is_bulk = sender.sighted_bytes.saturating_add(bytes.into()) > BULK_BYTES;
         let counts_copies = is_bulk & (sender.sighted_bytes <= BULK_BYTES) & !way.followers().is_empty();
         View {
-            way,
+            timed: way.timed,
             is_bulk,
-            counts_copies,
+            counted_copies: if counts_copies { way.followers() } else { &[] },
             needs_search: counts_copies | (way.timed != way.lead().start),
             lead_next: way.lead().start,
-            is_midstream: is_midstream(sender, peer),
             bytes: sender.sighted_bytes.wrapping_sub(span.get(Column::End, way.lead().start - 1).into()),
         }
     }
 
-    /// Shows the moment just before the packet of `order`. `next` is the first slot after it in the timed lane.
+    /// Shows the moment just before the other direction's packet in `slot`. `next` is the first slot after it in the timed lane.
     #[inline(always)]
-    fn show<S: Simd>(&mut self, span: &Span<S>, peer: &mut HalfConnection, mut next: usize, order: u32) {
+    fn show<S: Simd>(
+        &mut self,
+        span: &Span<S>,
+        peer: &mut HalfConnection,
+        mut next: usize,
+        slot: usize,
+        is_midstream: bool,
+    ) {
         let mut bytes = self.bytes;
         if self.needs_search {
             std::hint::cold_path();
+            let order = span.order(slot);
             next = span.seek(self.lead_next, order);
             self.lead_next = next;
-            for part in self.way.followers().iter().filter(|_| self.counts_copies) {
+            for part in self.counted_copies {
                 bytes = bytes.wrapping_add(span.bytes(part.start, span.seek(part.start, order)).into());
             }
         }
         peer.stream.next.0 = span.get(Column::End, next - 1);
         peer.ack.0 = span.get(Column::Ack, next - 1);
         peer.sighted_bytes = bytes.wrapping_add(peer.stream.next.0.into());
-        if self.is_midstream {
+        if is_midstream {
             peer.last_us = span.time_us(next - 1);
             peer.ts_val.0 =
                 select(peer.has(SeenFlags::TIMESTAMPS), span.get(Column::TsVal, next - 1), peer.ts_val.0);
@@ -124,10 +192,22 @@ impl<'a> View<'a> {
 impl PairMut<'_> {
     #[inline(always)]
     fn time_slot<S: Simd>(&mut self, span: &Span<S>, slot: usize, rules: &Rules) {
-        // Its class has proved these flags and this length. Saying so lets the compiler drop the rules for others.
-        let segment = span.segment(slot);
-        let segment =
-            Segment { sender: self.side, flags: Flags::ACK, len: segment.len % (1 << SWEEP_BITS), ..segment };
+        // Its class has proved the flags and the bound on the length, and saying so lets the compiler drop rules. The
+        // timing reads no other fields, and only the low half of the time.
+        let Segment { seq, ack, ts_val, ts_ecr, len, marks, .. } = span.segment(slot);
+        let (time_us, len, sender) = (span.time_us(slot).0.into(), len % (1 << SWEEP_BITS), self.side);
+        let segment = Segment {
+            time_us,
+            seq,
+            ack,
+            ts_val,
+            ts_ecr,
+            len,
+            marks,
+            sender,
+            flags: Flags::ACK,
+            ..Segment::default()
+        };
         let silence_us = span.time_us(slot) - span.time_us(slot - 1);
         self.time_ordinary(&segment, span.get(Column::Notes, slot) & class::ACK_PAST, silence_us, rules);
     }
@@ -138,8 +218,7 @@ impl<S: Simd> Span<'_, S> {
     #[inline(always)]
     fn next_waking_ack(&self, mut slot: usize, limit: u32, wake: Wake) -> usize {
         use class::*;
-        let echoes = select(wake.classes & ECHO_PAST != 0, ADVANCE_PLAIN, 0);
-        let classes = wake.classes & !ECHO_PAST | DATA | ADVANCE_SACK | DUPLICATE | echoes;
+        let classes = wake.classes | DATA | ADVANCE_SACK;
         loop {
             let short = (self.load(Column::Ack, slot) - wake.ack.0) & ACK_PAST;
             if let Some(found) = self.find(slot, limit, classes, short) {

@@ -106,7 +106,10 @@ fn lanes_of<'a>(batch: &'a mut SegmentBatch, sightings: &[Sighting]) -> KeyLanes
     let mut by_tap = BTreeMap::<TapId, Vec<Segment>>::new();
     sightings.iter().for_each(|sighting| by_tap.entry(sighting.tap).or_default().push(sighting.segment));
     batch.clear(sightings[0].segment.time_us);
-    let mut runs = Vec::from_iter(by_tap.iter().map(|(tap, segments)| (*tap, &segments[..])));
+    // An empty run ends a tap's lanes, as the end of a piece does in a slice.
+    let piece = [30, 256, usize::MAX][sightings.len() % 3];
+    let pieces = by_tap.iter().flat_map(|(&tap, segments)| segments.chunks(piece).map(move |own| (tap, own)));
+    let mut runs = Vec::from_iter(pieces.flat_map(|(tap, own)| [(tap, own), (tap, &[])]));
     assert!(batch.push_runs_as_lanes(&KEY, &mut runs));
     let KeyPackets::Lanes(lanes) = batch.packets(0).1 else { panic!("it has lanes") };
     lanes
