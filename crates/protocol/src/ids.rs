@@ -55,6 +55,30 @@ pub struct CommitId {
     pub sequence: u64,
 }
 
+/// Consecutive commits of one node in one epoch. There is at least one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitRange {
+    pub first: CommitId,
+    pub count: u64,
+}
+
+impl CommitRange {
+    pub fn contains(&self, commit: CommitId) -> bool {
+        let end = CommitId { sequence: self.first.sequence.saturating_add(self.count), ..self.first };
+        (self.first..end).contains(&commit)
+    }
+
+    pub fn overlaps(&self, other: CommitRange) -> bool {
+        self.contains(other.first) || other.contains(self.first)
+    }
+
+    /// All but the first, if there are more.
+    pub fn rest(&self) -> Option<CommitRange> {
+        let first = CommitId { sequence: self.first.sequence + 1, ..self.first };
+        (self.count > 1).then(|| CommitRange { first, count: self.count - 1 })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ObjectId {
     pub commit: CommitId,

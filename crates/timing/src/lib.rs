@@ -214,8 +214,8 @@ const _: () = {
 
 /// A node looks for records that are due this often, and as soon as this much capture time has come due.
 pub const EARLY_EXPORT_INTERVAL_US: u64 = SECOND;
-/// How long a commit should take while a node catches up.
-pub const CATCH_UP_COMMIT_US: u64 = SECOND;
+/// How long a commit is expected to take while a node catches up.
+const CATCH_UP_COMMIT_US: u64 = SECOND;
 /// For how long after a wait a node that is still catching up keeps the shards that are to move.
 pub const CATCH_UP_US: u64 = 20 * SECOND;
 /// From when a record is due until it has to be in the sink.

@@ -203,14 +203,16 @@ impl World<'_> {
                     if self.network.calls(node, voter) {
                         self.figures.reports += 1;
                         let to = self.current_process(voter);
-                        let input = Input::Report { from: NodeId(node as u16), report: report.clone() };
+                        let input = Input::Report { from: NodeId(node as u16), report: (*report).clone() };
                         self.post(to, self.network.delay_us(me, Party::Node(voter)), input);
                     }
                 }
             }
             Output::Propose(command) => {
-                if let (Some(commit), Some(process)) = (command.commit(), &self.hosts[node].process) {
-                    crate::copies::assert_two_sites(process.node.cluster(), commit);
+                if let Some(process) = &self.hosts[node].process {
+                    for commit in command.commits() {
+                        crate::copies::assert_two_sites(process.node.cluster(), commit);
+                    }
                 }
                 self.propose(node, command)
             }

@@ -133,10 +133,10 @@ impl World<'_> {
         }
         self.violation = self.violation.take().or(self.repeats.check(&self.raft.cluster, command).err());
         match command {
-            Command::CommitWithGaps { commit, .. } => {
+            Command::Advance { commits, .. } => commits.iter().for_each(|commit| {
                 self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))
-            }
-            Command::PublishedTo { .. } | Command::Copied { .. } => {}
+            }),
+            Command::Copied { .. } => {}
             _ => self.trace(format_args!("{command:?}")),
         }
         self.figures.log_entries += 1;
@@ -144,7 +144,7 @@ impl World<'_> {
         let (taps, sequence) = (self.raft.cluster.taps.clone(), self.raft.cluster.admin_log.next_sequence());
         Arc::make_mut(&mut self.raft.cluster).apply(command);
         self.ends.follow(&self.raft.cluster);
-        for file in command.commit().iter().flat_map(|commit| &commit.files) {
+        for file in command.commits().iter().flat_map(|commit| &commit.files) {
             if self.raft.cluster.object(file.object.id).is_some() {
                 self.raft.changes_before.entry(file.path.clone()).or_insert(self.changes.len());
             }

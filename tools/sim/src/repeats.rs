@@ -29,11 +29,7 @@ impl Repeats {
     /// When copies of a proposal arrive. Those that are rare in a run always get some.
     pub fn delays_us(&mut self, command: &Command) -> Vec<u64> {
         let is_rare = match command {
-            Command::Commit(_)
-            | Command::CommitWhole { .. }
-            | Command::CommitWithGaps { .. }
-            | Command::PublishedTo { .. }
-            | Command::Copied { .. } => false,
+            Command::Advance { .. } | Command::Copied { .. } => false,
             Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_give_up(change)),
             _ => true,
         };

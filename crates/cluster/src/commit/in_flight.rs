@@ -1,35 +1,31 @@
-//! One commit, from the workers' cut to its entry in the cluster state. Analysis carries on meanwhile.
+//! One commit, from the workers' cut until it is stored and can be proposed.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::collections::BTreeMap;
 
-use crosstap_conntrack::Schedule;
+use crosstap_export::layout::{RecordPath, minute_of};
+use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
+use crosstap_timing::SteadyTime;
 
 use crate::copies::{Replication, SlowDisks};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::state::{
-    ClusterState, Command, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit, ShardMode,
-};
-use crate::worker::{Cut, Dates, Job, ShardCut, WorkCounters};
-use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
-use crosstap_timing::{RETRY_US, SteadyTime};
+use crate::state::{ClusterState, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit};
+use crate::worker::{Cut, Job, ShardCut, WorkCounters};
 
 /// A commit that moves at least this fast is busy, not stalled.
 const SLOWEST_BYTES_PER_US: u64 = 20;
 
-/// A shard with this many deltas is stored whole, or they would pile up for all of a long idle timeout.
-const LONG_CHAIN: usize = 48;
-
-pub(crate) struct InFlight {
+pub(super) struct InFlight {
     pub id: CommitId,
     started_at: SteadyTime,
     /// The size of its objects, once they are known.
     bytes: u64,
+    /// The size of the earlier commits that were still being stored by then.
+    ahead_bytes: u64,
     state_version: u64,
     released: Vec<ShardId>,
-    pub shards: Vec<ShardCut>,
+    /// Each with the `assigned_version` under which it was loaded.
+    shards: Vec<(ShardCut, u64)>,
     files: Vec<(String, ObjectId)>,
     counters: WorkCounters,
     phase: Phase,
@@ -39,20 +35,16 @@ enum Phase {
     /// The workers cut it, and then seal its files.
     Cutting,
     Storing(Replication),
-    Proposing {
-        command: Command,
-        due: SteadyTime,
-    },
+    Stored(Commit),
 }
 
 impl InFlight {
-    pub fn start(cx: &mut Context, id: CommitId, released: Vec<ShardId>, dates: Dates) -> InFlight {
-        let job = Job::Cut { commit: id, release: released.clone(), long_chains: long_chains(cx), dates };
-        cx.emit(Output::ToWorker(job));
+    pub fn new(cx: &Context, id: CommitId, released: Vec<ShardId>) -> InFlight {
         InFlight {
             id,
             started_at: cx.now,
             bytes: 0,
+            ahead_bytes: 0,
             state_version: cx.cluster.version,
             released,
             shards: Vec::new(),
@@ -62,27 +54,54 @@ impl InFlight {
         }
     }
 
-    /// How long it has taken, less an allowance for its size.
-    pub fn age_us(&self, now: SteadyTime) -> u64 {
-        (now - self.started_at).saturating_sub(self.bytes / SLOWEST_BYTES_PER_US)
+    pub fn is_sealed(&self) -> bool {
+        matches!(self.phase, Phase::Storing(_) | Phase::Stored(_))
     }
 
-    pub fn handle_cut(&mut self, cx: &mut Context, Cut { shards, chunks, counters }: Cut) {
-        (self.shards, self.counters) = (shards, counters);
+    /// The memory that it takes until it is stored.
+    pub fn storing_bytes(&self) -> u64 {
+        if matches!(self.phase, Phase::Storing(_)) { self.bytes } else { 0 }
+    }
+
+    /// Its entry for the cluster state, once every object has enough copies.
+    pub fn stored(&self) -> Option<&Commit> {
+        if let Phase::Stored(commit) = &self.phase { Some(commit) } else { None }
+    }
+
+    /// How long it has taken, less an allowance for its size and for the copies that its own had to queue behind.
+    pub fn age_us(&self, now: SteadyTime) -> u64 {
+        (now - self.started_at).saturating_sub((self.ahead_bytes + self.bytes) / SLOWEST_BYTES_PER_US)
+    }
+
+    pub fn whole_shards(&self) -> impl Iterator<Item = ShardId> {
+        self.shards.iter().filter(|(cut, _)| cut.is_whole).map(|(cut, _)| cut.shard)
+    }
+
+    pub fn into_shards(self) -> Vec<ShardCut> {
+        self.shards.into_iter().map(|(cut, _)| cut).collect()
+    }
+
+    pub fn handle_cut(&mut self, cx: &mut Context, cut: Cut, assigned_version_of: impl Fn(ShardId) -> u64) {
+        for cut in cut.shards {
+            let assigned_version = assigned_version_of(cut.shard);
+            self.shards.push((cut, assigned_version));
+        }
+        self.counters = cut.counters;
         let CommitId { node, epoch, sequence } = self.id;
         let member = cx.cluster.member(node);
         let name = format!("{}-{:x}-{epoch}-{sequence}", member.spec.name, member.boot_nonce);
-        cx.emit(Output::ToWorker(Job::Seal { commit: self.id, name, chunks }));
+        cx.emit(Output::ToWorker(Job::Seal { commit: self.id, name, chunks: cut.chunks }));
     }
 
-    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>) {
-        let mut objects: Vec<_> = self.shards.iter().map(|cut| cut.delta.clone()).collect();
+    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>, ahead_bytes: u64) {
+        let mut objects: Vec<_> = self.shards.iter().map(|(cut, _)| cut.delta.clone()).collect();
         for (path, object) in files {
             self.files.push((path, object.id));
             objects.push(object);
         }
-        self.shards.iter_mut().for_each(|cut| cut.delta.bytes = Default::default());
+        self.shards.iter_mut().for_each(|(cut, _)| cut.delta.bytes = Default::default());
         self.bytes = objects.iter().map(|object| object.bytes.len() as u64).sum();
+        self.ahead_bytes = ahead_bytes;
         self.phase = Phase::Storing(Replication::new(cx, objects));
     }
 
@@ -92,87 +111,70 @@ impl InFlight {
         }
     }
 
-    /// `assigned_version_of` names the assignment under which a shard was loaded, and `start_us` gives the start of a record's
-    /// deadline from its last packet's time.
-    pub fn poll(
+    /// Starts the copies that are lacking. Once none is, it lets go of their bytes.
+    pub fn store(
         &mut self,
         cx: &mut Context,
         slow_disks: &mut SlowDisks,
-        assigned_version_of: impl Fn(ShardId) -> u64,
         start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
     ) {
         if let Phase::Storing(replication) = &mut self.phase
             && let Some(stored) = replication.poll(cx, slow_disks)
         {
-            let commit =
-                self.describe(&cx.cluster.settings.schedule, stored, assigned_version_of, |seen_us| {
-                    start_us(&cx.cluster, seen_us)
-                });
-            let whole: BTreeSet<_> =
-                self.shards.iter().filter(|cut| cut.is_whole).map(|cut| cut.shard).collect();
-            let command =
-                Command::CommitWithGaps { commit, whole, gaps: std::mem::take(&mut self.counters.gaps) };
-            self.phase = Phase::Proposing { command, due: SteadyTime::ZERO };
-        }
-        if let Phase::Proposing { command, due } = &mut self.phase
-            && cx.now >= *due
-        {
-            *due = cx.now + RETRY_US;
-            cx.emit(Output::Propose(command.clone()));
+            let files = self.outbox_files(&cx.cluster, &stored, start_us);
+            self.phase = Phase::Stored(self.describe(&stored, files));
         }
     }
 
-    fn describe(
-        &mut self,
-        schedule: &Schedule,
-        stored: BTreeMap<ObjectId, ObjectRef>,
-        assigned_version_of: impl Fn(ShardId) -> u64,
-        start_us: impl Fn(u64) -> Option<u64>,
-    ) -> Commit {
+    fn describe(&self, stored: &BTreeMap<ObjectId, ObjectRef>, files: Vec<OutboxFile>) -> Commit {
         let mut totals = self.counters.totals;
         totals.committed_bytes = self.bytes;
-        let shards = self.shards.iter().map(|cut| ShardCommit {
+        let shards = self.shards.iter().map(|&(ref cut, assigned_version)| ShardCommit {
             shard: cut.shard,
-            assigned_version: assigned_version_of(cut.shard),
+            assigned_version,
             delta: Delta {
                 object: stored[&cut.delta.id].clone(),
                 position_us: cut.position_us,
                 open_connections: cut.open_connections,
             },
-        });
-        let deadline = |(Range { start: seen_us, .. }, records)| {
-            Some(Deadline {
-                start_us: start_us(seen_us)?,
-                idle_us: schedule.deadline_us(seen_us) - seen_us,
-                records,
-            })
-        };
-        let files = self.files.drain(..).map(|(path, id)| OutboxFile {
-            object: stored[&id].clone(),
-            path,
-            // All go to the first file, which is the record file.
-            deadlines: self.counters.last_seen.drain(..).filter_map(deadline).collect(),
+            is_whole: cut.is_whole,
         });
         Commit {
             id: self.id,
             state_version: self.state_version,
             shards: shards.collect(),
             released: self.released.clone(),
-            files: files.collect(),
+            files,
             totals,
-            gaps_us: BTreeMap::new(),
+            gaps: self.counters.gaps.clone(),
         }
     }
-}
 
-/// This node's shards that should be stored whole, the longest first. A frozen one is not in memory.
-fn long_chains(cx: &Context) -> Vec<ShardId> {
-    let long = cx.cluster.shards().filter(|&(id, shard)| {
-        shard.owner == Some(cx.me)
-            && shard.chain.len() >= LONG_CHAIN
-            && cx.cluster.mode(id) != ShardMode::Frozen
-    });
-    let mut long: Vec<_> = long.map(|(id, _)| id).collect();
-    long.sort_by_key(|&id| Reverse(cx.cluster.shard(id).chain.len()));
-    long
+    /// Each deadline goes with the file that holds its records, which the minutes in the files' paths tell.
+    fn outbox_files(
+        &self,
+        cluster: &ClusterState,
+        stored: &BTreeMap<ObjectId, ObjectRef>,
+        start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
+    ) -> Vec<OutboxFile> {
+        let file = |(path, id): &(String, ObjectId)| OutboxFile {
+            object: stored[id].clone(),
+            path: path.clone(),
+            deadlines: Vec::new(),
+        };
+        let mut files: Vec<_> = self.files.iter().map(file).collect();
+        let mut by_end_minute: BTreeMap<_, _> = (files.iter_mut())
+            .filter_map(|file| Some((RecordPath::parse(&file.path)?.minutes.end, &mut file.deadlines)))
+            .collect();
+        for &(ref span_us, records) in &self.counters.last_seen {
+            let seen_us = span_us.start;
+            if let Some(start_us) = start_us(cluster, seen_us)
+                && let Some((_, deadlines)) = by_end_minute.range_mut(minute_of(seen_us) + 1..).next()
+            {
+                let idle_us = cluster.settings.schedule.deadline_us(seen_us) - seen_us;
+                deadlines.push(Deadline { start_us, idle_us, records });
+            }
+        }
+        files
+    }
 }

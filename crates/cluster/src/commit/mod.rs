@@ -1,7 +1,145 @@
 //! Turns the workers' output into entries of the cluster state.
+//!
+//! A commit is cut, sealed into files, stored on two disks, and proposed. The next is cut as soon as the last is sealed,
+//! so a slow copy holds up no analysis, and the commit after it is no larger than usual. Each builds on the one before.
+//! So they are accepted only in order, and whatever voids one voids all.
 
 mod in_flight;
+#[cfg(test)]
+mod tests;
 mod timer;
 
-pub(crate) use in_flight::InFlight;
-pub(crate) use timer::{CommitTimer, Pace};
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, VecDeque};
+
+use crosstap_protocol::ids::{CommitId, CommitRange, ShardId};
+use crosstap_timing::{RETRY_US, SteadyTime};
+use in_flight::InFlight;
+pub(crate) use timer::CommitTimer;
+
+use crate::copies::SlowDisks;
+use crate::node::{Context, Output, RequestId};
+use crate::object::Object;
+use crate::state::{ClusterState, Commit, ShardMode};
+use crate::worker::{Cut, Dates, Job, ShardCut};
+
+/// How many commits a node may have in flight. A restarted node relies on this limit to know which commits may count
+/// on its earlier disk, so all nodes of a cluster must have the same.
+pub(crate) const MAX_IN_FLIGHT: usize = 4;
+
+/// A shard with this many deltas is stored whole, or they would pile up for all of a long idle timeout.
+const LONG_CHAIN: usize = 48;
+
+/// Commits share a Raft entry only up to so many deltas, which keeps it far below Raft's limit.
+const SHARED_ENTRY_DELTAS: usize = 4096;
+
+/// One node's commits in flight.
+pub(crate) struct Commits {
+    /// The memory for those that are being stored.
+    budget_bytes: u64,
+    /// Oldest first. Only the newest can be unsealed.
+    in_flight: VecDeque<InFlight>,
+    slow_disks: SlowDisks,
+    /// The newest commit that has been proposed, and when that is to be repeated.
+    proposed: Option<(CommitId, SteadyTime)>,
+}
+
+impl Commits {
+    pub fn new(budget_bytes: u64) -> Commits {
+        Commits { budget_bytes, in_flight: VecDeque::new(), slow_disks: SlowDisks::new(), proposed: None }
+    }
+
+    /// Whether a commit of about `bytes` may start. All that are being stored share the memory for one. While there is no
+    /// room the workers go on, and their steps merge into one commit.
+    pub fn has_room(&self, bytes: u64) -> bool {
+        let storing_bytes = self.storing_bytes();
+        self.in_flight.len() < MAX_IN_FLIGHT
+            && self.in_flight.back().is_none_or(InFlight::is_sealed)
+            && (storing_bytes == 0 || storing_bytes + bytes <= self.budget_bytes)
+    }
+
+    /// Asks the workers for a cut, after which they drop the shards in `release`.
+    pub fn start(&mut self, cx: &mut Context, epoch: u64, release: Vec<ShardId>, dates: Dates) {
+        let accepted = cx.cluster.member(cx.me).last_commit;
+        let last = self.in_flight.back().map_or(accepted, |commit| commit.id.sequence);
+        let id = CommitId { node: cx.me, epoch, sequence: last + 1 };
+        let long_chains = self.long_chains(cx);
+        cx.emit(Output::ToWorker(Job::Cut { commit: id, release: release.clone(), long_chains, dates }));
+        self.in_flight.push_back(InFlight::new(cx, id, release));
+    }
+
+    /// `assigned_version_of` names the assignment under which a shard was loaded.
+    pub fn handle_cut(&mut self, cx: &mut Context, cut: Cut, assigned_version_of: impl Fn(ShardId) -> u64) {
+        self.in_flight.back_mut().expect("cuts are asked for").handle_cut(cx, cut, assigned_version_of);
+    }
+
+    pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>) {
+        let ahead_bytes = self.storing_bytes();
+        self.in_flight.back_mut().expect("seals are asked for").handle_sealed(cx, files, ahead_bytes);
+    }
+
+    pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
+        self.in_flight.iter_mut().for_each(|commit| commit.handle_stored(cx, request, synced));
+    }
+
+    /// Starts the copies that are lacking, and returns the commits to propose now, in one entry. `start_us` gives the start of a
+    /// record's deadline from its last packet's time.
+    ///
+    /// Proposals can overtake each other, and a commit that comes before its turn gets its node fenced. So every proposal
+    /// begins with the oldest commit in flight.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
+    ) -> Option<Vec<Commit>> {
+        self.in_flight.iter_mut().for_each(|commit| commit.store(cx, &mut self.slow_disks, &start_us));
+        let (mut ready, mut deltas) = (Vec::new(), 0);
+        for commit in self.in_flight.iter().map_while(InFlight::stored) {
+            deltas += commit.shards.len();
+            ready.extend((ready.is_empty() || deltas <= SHARED_ENTRY_DELTAS).then_some(commit));
+        }
+        let newest = ready.last()?.id;
+        if self.proposed.is_some_and(|(proposed, retry_at)| newest <= proposed && cx.now < retry_at) {
+            return None;
+        }
+        self.proposed = Some((newest, cx.now + RETRY_US));
+        Some(ready.into_iter().cloned().collect())
+    }
+
+    /// Takes out the oldest commit if the cluster state has it, and returns its shards. The node must not have been fenced.
+    pub fn pop_accepted(&mut self, cluster: &ClusterState) -> Option<Vec<ShardCut>> {
+        self.in_flight.pop_front_if(|commit| cluster.is_decided(commit.id)).map(InFlight::into_shards)
+    }
+
+    /// Forgets them all. Some may still be accepted, so the node must start no other in this epoch.
+    pub fn void(&mut self) {
+        self.in_flight.clear();
+    }
+
+    pub fn range(&self) -> Option<CommitRange> {
+        Some(CommitRange { first: self.in_flight.front()?.id, count: self.in_flight.len() as u64 })
+    }
+
+    /// How long the oldest has taken, less an allowance for its size.
+    pub fn age_us(&self, now: SteadyTime) -> u64 {
+        self.in_flight.front().map_or(0, |commit| commit.age_us(now))
+    }
+
+    fn storing_bytes(&self) -> u64 {
+        self.in_flight.iter().map(InFlight::storing_bytes).sum()
+    }
+
+    /// This node's shards that should be stored whole, the longest first. A frozen one is not in memory.
+    fn long_chains(&self, cx: &Context) -> Vec<ShardId> {
+        let shortened: BTreeSet<_> = self.in_flight.iter().flat_map(InFlight::whole_shards).collect();
+        let long = cx.cluster.shards().filter(|&(id, shard)| {
+            shard.owner == Some(cx.me)
+                && shard.chain.len() >= LONG_CHAIN
+                && cx.cluster.mode(id) != ShardMode::Frozen
+                && !shortened.contains(&id)
+        });
+        let mut long: Vec<_> = long.map(|(id, _)| id).collect();
+        long.sort_by_key(|&id| Reverse(cx.cluster.shard(id).chain.len()));
+        long
+    }
+}

@@ -1,111 +1,116 @@
 //! When a node's changes are due for a commit.
 //!
-//! With live taps, that is as soon as the last batch of the interval is analysed. Waiting for a batch and waiting for
-//! a commit are then the same time, and the commit's bytes cross the network while no slices do. Recorded traffic,
-//! and a node that is behind, go by the clock.
+//! With live taps, that is as soon as its slowest shard has analysed the last batch of an interval. Waiting for a batch
+//! and waiting for a commit are then the same time. A backlog is committed as fast as it is analysed, and so is the time that
+//! a takeover or a give-up sets free. Changes that this leaves waiting, as all of a recording's do, are due once an interval.
 
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::SteadyTime;
 
-/// A takeover or a give-up has used up part of the records' deadline, so commits come more often for this long.
-const HURRY_US: u64 = 3 * SECOND;
-const HURRY_INTERVAL_US: u64 = SECOND / 2;
-
-#[derive(Default)]
 pub(crate) struct CommitTimer {
+    interval_us: u64,
+    step_us: u64,
+    /// The position of the slowest shard.
+    analysed_us: u64,
+    /// Where that was at the last cut, or where a shard that has been loaded since began.
+    cut_us: u64,
     started_at: Option<SteadyTime>,
     /// When the first change since then was reported.
     changed_at: Option<SteadyTime>,
-    hurry_until: SteadyTime,
-}
-
-/// The settings, and in capture time how far the node's slowest shard has come.
-#[derive(Clone, Copy)]
-pub(crate) struct Pace {
-    pub interval_us: u64,
-    pub step_us: u64,
-    pub committed_us: u64,
-    pub analysed_us: u64,
-    /// How far all live taps have come. `None` for recorded traffic.
-    pub passed_us: Option<u64>,
 }
 
 impl CommitTimer {
-    pub fn hurry(&mut self, now: SteadyTime) {
-        self.hurry_until = now + HURRY_US;
+    pub fn new(interval_us: u64, step_us: u64) -> CommitTimer {
+        CommitTimer { interval_us, step_us, analysed_us: 0, cut_us: 0, started_at: None, changed_at: None }
     }
 
-    pub fn handle_progress(&mut self, now: SteadyTime, has_changes: bool) {
+    pub fn handle_progress(&mut self, now: SteadyTime, analysed_us: u64, has_changes: bool) {
+        self.cut_us = if has_changes { self.cut_us.min(analysed_us) } else { analysed_us };
+        self.analysed_us = analysed_us;
         self.changed_at = has_changes.then(|| self.changed_at.unwrap_or(now));
     }
 
     pub fn handle_start(&mut self, now: SteadyTime) {
         (self.started_at, self.changed_at) = (Some(now), None);
+        self.cut_us = self.analysed_us;
     }
 
-    pub fn is_due(&self, now: SteadyTime, pace: Pace) -> bool {
-        let Pace { interval_us, step_us, committed_us, analysed_us, passed_us } = pace;
-        let has_passed =
-            |since: Option<SteadyTime>, wait_us| since.is_none_or(|since| now >= since + wait_us);
-        let has_caught_up = passed_us.is_some_and(|passed_us| passed_us < analysed_us + step_us);
-        let is_last_step = analysed_us > committed_us && analysed_us + step_us > committed_us + interval_us;
+    pub fn is_due(&self, now: SteadyTime, is_live: impl FnOnce() -> bool) -> bool {
+        let CommitTimer { interval_us, step_us, analysed_us, cut_us, started_at, changed_at } = *self;
+        let Some(changed_at) = changed_at else { return false };
+        let is_last_step = analysed_us > cut_us && analysed_us + step_us > cut_us + interval_us;
         // The interval tends to end while a batch is being analysed, which then gets some time to finish.
-        let is_overdue = has_passed(self.started_at, interval_us)
-            && has_passed(self.changed_at, step_us.min(interval_us) / 2);
-        (has_caught_up && is_last_step)
-            || is_overdue
-            || (now < self.hurry_until && has_passed(self.started_at, HURRY_INTERVAL_US))
+        let is_overdue = started_at.is_none_or(|started_at| now >= started_at + interval_us)
+            && now >= changed_at + step_us.min(interval_us) / 2;
+        is_overdue || (is_last_step && is_live())
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crosstap_timing::MILLISECOND;
+    use crosstap_timing::{MILLISECOND, SECOND};
 
-    /// The times of the commits in the first 7 s, after one at 0.1 s. Each batch arrives as it ends, and takes
-    /// `work_ms` to analyse. All times are in milliseconds.
-    fn commits_ms(step_ms: u64, work_ms: u64, passed_ms: impl Fn(u64) -> Option<u64>) -> Vec<u64> {
+    /// The times of the commits in the first 7 s, after one at 0.1 s. `positions` gives those of the slowest shard and the
+    /// quickest at each time. All are in milliseconds.
+    fn commits_ms(step_ms: u64, is_live: bool, positions: impl Fn(u64) -> [u64; 2]) -> Vec<u64> {
         let at = |ms| SteadyTime::from_micros(ms * MILLISECOND);
-        let (mut timer, mut committed_ms, mut commits) = (CommitTimer::default(), 0, Vec::new());
+        let mut timer = CommitTimer::new(2 * SECOND, step_ms * MILLISECOND);
+        let mut committed = [0; 2];
         timer.handle_start(at(100));
-        for now_ms in (100..7000).step_by(50) {
-            let (line_ms, analysed_ms) =
-                (now_ms / step_ms * step_ms, u64::saturating_sub(now_ms, work_ms) / step_ms * step_ms);
-            let pace = Pace {
-                interval_us: 2 * SECOND,
-                step_us: step_ms * MILLISECOND,
-                committed_us: committed_ms * MILLISECOND,
-                analysed_us: analysed_ms * MILLISECOND,
-                passed_us: passed_ms(line_ms).map(|ms| ms * MILLISECOND),
-            };
-            if line_ms > committed_ms {
-                timer.handle_progress(at(now_ms), true);
-                if timer.is_due(at(now_ms), pace) {
-                    timer.handle_start(at(now_ms));
-                    committed_ms = analysed_ms;
-                    commits.push(now_ms);
-                }
+        let commits = |&now_ms: &u64| {
+            let positions = positions(now_ms);
+            // A shard that has just been loaded has no changes.
+            committed[0] = positions[0].min(committed[0]);
+            timer.handle_progress(at(now_ms), positions[0] * MILLISECOND, positions != committed);
+            let is_due = timer.is_due(at(now_ms), || is_live);
+            if is_due {
+                timer.handle_start(at(now_ms));
+
+                committed = positions;
             }
-        }
-        commits
+            is_due
+        };
+        (100..7000).step_by(50).filter(commits).collect()
+    }
+
+    /// Each batch arrives as it ends, and takes `work_ms` to analyse.
+    fn punctual_ms(step_ms: u64, work_ms: u64, is_live: bool) -> Vec<u64> {
+        let positions =
+            |now_ms: u64| [now_ms.saturating_sub(work_ms), now_ms].map(|ms| ms / step_ms * step_ms);
+        commits_ms(step_ms, is_live, positions)
     }
 
     #[test]
     fn a_commit_follows_the_last_batch_of_its_interval() {
-        assert_eq!(commits_ms(2000, 600, Some), [2600, 4600, 6600]);
-        assert_eq!(commits_ms(1000, 50, Some), [2050, 4050, 6050]);
-        assert_eq!(commits_ms(250, 50, Some), [2050, 4050, 6050]);
-        assert_eq!(commits_ms(5000, 50, Some), [5050]);
+        assert_eq!(punctual_ms(2000, 600, true), [2600, 4600, 6600]);
+        assert_eq!(punctual_ms(1000, 50, true), [2050, 4050, 6050]);
+        assert_eq!(punctual_ms(250, 50, true), [2050, 4050, 6050]);
+        assert_eq!(punctual_ms(5000, 50, true), [5050]);
     }
 
     #[test]
     fn shards_that_are_done_wait_a_second_at_most_for_a_slow_one() {
-        assert_eq!(commits_ms(2000, 1500, Some), [3000, 3500, 5500]);
+        assert_eq!(punctual_ms(2000, 1500, true), [3000, 3500, 5500]);
     }
 
     #[test]
-    fn a_backlog_and_recorded_traffic_go_by_the_clock() {
-        assert_eq!(commits_ms(2000, 50, |_| Some(60_000)), [3000, 5000]);
-        assert_eq!(commits_ms(250, 0, |_| None), [2100, 4100, 6100]);
+    fn a_backlog_is_committed_as_fast_as_it_is_analysed() {
+        let positions = |now_ms: u64| [(now_ms / 500).min(3) * 2000; 2];
+        assert_eq!(commits_ms(2000, true, positions), [500, 1000, 1500]);
+    }
+
+    #[test]
+    fn a_shard_that_was_taken_over_is_committed_as_soon_as_it_has_reached_the_others() {
+        let positions = |now_ms| match now_ms {
+            ..2000 => [0, 0],
+            2200..2400 => [0, 2000],
+            _ => [2000, 2000],
+        };
+        assert_eq!(commits_ms(2000, true, positions), [2000, 2400]);
+    }
+
+    #[test]
+    fn recorded_traffic_is_committed_once_an_interval() {
+        assert_eq!(punctual_ms(250, 0, false), [2100, 4100, 6100]);
     }
 }

@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::copies::rule::{CopyRule, holders_where};
 use crate::state::{ClusterState, ObjectRef, ShardMode};
 use crosstap_protocol::admin::Admin;
-use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::ids::{CommitRange, NodeId, ShardId};
 use crosstap_protocol::messages::{Inventory, Report};
 use crosstap_protocol::status::Membership;
 use crosstap_timing::SteadyTime;
@@ -117,9 +117,12 @@ impl<'a> Census<'a> {
         if short > 0 {
             return Some(format!("{short} pieces are short of confirmed copies"));
         }
-        let commits = || self.reports.values().filter_map(|report| report.committing);
-        let mut inventories = self.reports.keys().filter_map(|&node| self.inventory(node));
-        if inventories.any(|inventory| commits().any(|commit| inventory.doubtful.contains(&commit))) {
+        let is_in_flight = |doubted: &CommitRange| {
+            let committing = self.reports.get(&doubted.first.node).and_then(|report| report.committing);
+            committing.is_some_and(|commits| doubted.overlaps(commits))
+        };
+        let inventories = self.reports.keys().filter_map(|&node| self.inventory(node));
+        if inventories.flat_map(|inventory| &inventory.doubtful).any(is_in_flight) {
             return Some("a commit may still count on a disk from before its node's restart".into());
         }
         (voters().count() < 3).then(|| {
@@ -216,7 +219,10 @@ impl<'a> Census<'a> {
             None if self.cluster.member(holder).membership == Membership::Retired => Holding::Retired,
             None => Holding::Down,
             Some(inventory) if inventory.lacking.binary_search(&object.id).is_ok() => Holding::Missing,
-            Some(inventory) if inventory.is_checked && !inventory.doubtful.contains(&object.id.commit) => {
+            Some(inventory)
+                if inventory.is_checked
+                    && !inventory.doubtful.iter().any(|commits| commits.contains(object.id.commit)) =>
+            {
                 Holding::Confirmed
             }
             Some(_) => Holding::Unknown,
@@ -294,7 +300,7 @@ mod tests {
         let doubts: [fn(&mut Case); 6] = [
             |case| case.inventory(0).lacking.push(DELTA),
             |case| case.inventory(0).is_checked = false,
-            |case| case.inventory(0).doubtful.push(COMMIT),
+            |case| case.inventory(0).doubtful.push(CommitRange { first: COMMIT, count: 1 }),
             |case| case.report(0).inventory = None,
             |case| Arc::make_mut(&mut case.cluster.members[0]).epoch += 1,
             |case| case.reports[0] = None,
@@ -315,11 +321,17 @@ mod tests {
         Arc::make_mut(&mut case.cluster.members[3]).spec.voter = false;
         assert_eq!(case.restart_obstacle(), None);
 
-        let next = CommitId { sequence: 2, ..COMMIT };
-        case.inventory(0).doubtful.push(next);
+        let commits =
+            |sequence, count| CommitRange { first: CommitId { node: NodeId(2), sequence, ..COMMIT }, count };
+        case.inventory(0).doubtful.push(commits(2, 4));
         assert_eq!(case.restart_obstacle(), None);
-        case.report(2).committing = Some(next);
-        assert!(case.restart_obstacle().unwrap().contains("a commit"));
+        // Node 2 may not have seen yet that its first commit was accepted.
+        for (committing, is_doubted) in
+            [(commits(1, 1), false), (commits(1, 2), true), (commits(5, 4), true), (commits(6, 4), false)]
+        {
+            case.report(2).committing = Some(committing);
+            assert_eq!(case.restart_obstacle().is_some_and(|why| why.contains("a commit")), is_doubted);
+        }
 
         let mut case = Case::new("abc");
         assert!(case.census().restart_obstacle(&[NodeId(0)]).unwrap().contains("change of voters"));

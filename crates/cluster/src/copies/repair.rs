@@ -6,11 +6,12 @@ use smallvec::SmallVec;
 
 use super::fetch::Fetcher;
 use super::scrub::Scrubber;
+use crate::commit::MAX_IN_FLIGHT;
 use crate::copies::rule::{CopyRule, holders_where};
 use crate::node::{Context, Output, PackId, RequestId};
 use crate::object::Object;
 use crate::state::{Command, ObjectRef};
-use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey};
+use crosstap_protocol::ids::{CommitId, CommitRange, Content, NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::Inventory;
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{SECOND, SteadyTime};
@@ -42,9 +43,9 @@ pub(crate) struct Copies {
     confirmed: BTreeMap<ObjectId, BTreeSet<NodeId>>,
     /// How often this node's disk has refused its copies. So other disks are tried in turn.
     refusals: usize,
-    pub scrubber: Scrubber,
+    scrubber: Scrubber,
     /// See [`Inventory::doubtful`].
-    doubtful: Vec<CommitId>,
+    doubtful: Vec<CommitRange>,
     /// What the disk lacked at the last look, and when the next is due.
     lacking: Vec<ObjectId>,
     next_look: SteadyTime,
@@ -60,19 +61,24 @@ impl Copies {
         self.packs.insert(pack, keys);
     }
 
-    /// Takes the first state that is known to be newer than this process. A node has one commit at a time, so all
-    /// but its next one begin later, and cannot have been stored by an earlier process.
+    /// Takes the first state that is known to be newer than this process. Each node may have begun its next
+    /// [`MAX_IN_FLIGHT`] commits by then. All others begin later, and cannot have been stored by an earlier process.
     pub fn handle_first_boot(&mut self, cx: &Context) {
         let others = cx.cluster.nodes().filter(|&(node, member)| member.up && node != cx.me);
         self.doubtful = others
             .map(|(node, member)| CommitId { node, epoch: member.epoch, sequence: member.last_commit + 1 })
+            .map(|first| CommitRange { first, count: MAX_IN_FLIGHT as u64 })
             .collect();
     }
 
     pub fn inventory(&mut self, cx: &Context) -> Inventory {
         if cx.now >= self.next_look {
             self.next_look = cx.now + survey_interval_us(cx);
-            self.doubtful.retain(|&commit| !cx.cluster.is_decided(commit));
+            let undecided = |&commits: &CommitRange| {
+                std::iter::successors(Some(commits), CommitRange::rest)
+                    .find(|rest| !cx.cluster.is_decided(rest.first))
+            };
+            self.doubtful = self.doubtful.iter().filter_map(undecided).collect();
             let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
             let listed = cx.cluster.objects().filter(|object| object.holders.contains(&cx.me));
             self.lacking =
@@ -87,6 +93,10 @@ impl Copies {
         self.packs.entry(pack).and_modify(|keys| keys.retain(|key| key.id != damaged));
         self.next_look = SteadyTime::ZERO;
         self.scrubber.handle_damaged();
+    }
+
+    pub fn handle_scrubbed(&mut self, now: SteadyTime) {
+        self.scrubber.handle_scrubbed(now);
     }
 
     pub fn handle_fetched(&mut self, object: &Object, source: Option<NodeId>) {
@@ -411,17 +421,29 @@ mod tests {
     }
 
     #[test]
-    fn a_commit_that_was_under_way_at_the_start_is_doubted_until_its_objects_have_been_looked_for() {
+    fn every_commit_that_may_be_in_flight_at_the_start_is_doubted_until_its_objects_have_been_looked_for() {
         let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
         let committed = std::mem::replace(&mut cx.cluster, cluster("ab").into());
         copies.handle_first_boot(&cx);
-        let doubted = copies.inventory(&cx);
-        assert_eq!((&doubted.doubtful[..], &doubted.lacking[..]), (&[object.id.commit][..], &[][..]));
+        let mut doubted_and_lacking = |cx: &Context| {
+            let Inventory { doubtful, lacking, .. } = copies.inventory(cx);
+            let is_doubted = |&sequence: &u64| {
+                doubtful.iter().any(|commits| commits.contains(CommitId { sequence, ..object.id.commit }))
+            };
+            (Vec::from_iter((0..9).filter(is_doubted)), lacking)
+        };
+        assert_eq!(doubted_and_lacking(&cx), (vec![1, 2, 3, 4], vec![]));
         cx.cluster = committed;
-        assert_eq!(copies.inventory(&cx), doubted);
+        assert_eq!(doubted_and_lacking(&cx), (vec![1, 2, 3, 4], vec![]));
         cx.now += SURVEY_US;
-        let Inventory { doubtful, lacking, .. } = copies.inventory(&cx);
-        assert_eq!((doubtful, lacking), (vec![], vec![object.id]));
+        assert_eq!(doubted_and_lacking(&cx), (vec![2, 3, 4], vec![object.id]));
+        std::sync::Arc::make_mut(&mut cx.cluster).apply(&Command::Boot {
+            node: NodeId(0),
+            epoch: 0,
+            nonce: 1,
+        });
+        cx.now += SURVEY_US;
+        assert_eq!(doubted_and_lacking(&cx), (vec![], vec![object.id]));
     }
 
     #[test]

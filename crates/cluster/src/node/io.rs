@@ -105,7 +105,7 @@ pub enum Output {
         link: LinkId,
     },
     /// For every other voter. It may be lost.
-    Report(Report),
+    Report(Box<Report>),
     /// For the Raft log. It may be lost, repeated or overtaken.
     Propose(Command),
     /// Ask another voter to lead, if possible `heir`. Nothing may come of it.

@@ -112,8 +112,9 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     node.handle(SteadyTime::ZERO, Input::Published { request: request.unwrap(), durable: true, held_us: 0 });
     let is_reported = |node: &mut Node| {
         node.poll_outbox();
-        outputs(node).any(|output| matches!(output, Output::Propose(Command::PublishedTo { .. })))
+        outputs(node).any(|output| matches!(output, Output::Propose(Command::Advance { .. })))
     };
+    node.cx.now += SECOND / 10;
     assert!(!is_reported(&mut node));
     vote(&mut node, 0);
     assert!(is_reported(&mut node));

@@ -4,18 +4,24 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::uploads::Uploads;
+use super::uploads::{HEAD_START_US, Uploads};
 
 use crate::copies::Fetcher;
 use crate::lateness::deadlines::Lateness;
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::state::{Command, OutboxFile, SinkId};
+use crate::state::{Command, OutboxFile, Publication, SinkId};
 use crosstap_protocol::ids::{CommitId, ObjectId};
-use crosstap_timing::{RETRY_US, SteadyTime};
+use crosstap_timing::{MILLISECOND, RETRY_US, SteadyTime};
 
 /// So many files at most are reported and not yet struck off. Each report is a call to the leader, on a link of its own.
 const MAX_REPORTED: usize = 16;
+
+/// The leader sends every entry to every node. So for each other node, the report of an upload waits this long for a
+/// commit to carry it. With 200 nodes it then needs no entry of its own.
+const REPORT_WAIT_PER_NODE_US: u64 = 10 * MILLISECOND;
+/// But it goes this long after the file's commit at the latest, before the other holder would upload the file again.
+const LATEST_REPORT_US: u64 = HEAD_START_US - 600 * MILLISECOND;
 
 pub(crate) struct Outbox {
     /// No further file is read while more than half of this many bytes are being read or uploaded.
@@ -34,6 +40,8 @@ struct File {
     is_own: bool,
     /// An upload has failed, though perhaps only its answer was lost.
     has_failed: bool,
+    /// When this node learnt of its commit.
+    seen_at: SteadyTime,
     state: State,
 }
 
@@ -47,11 +55,23 @@ enum State {
         began_at: SteadyTime,
     },
     /// By `at` the sink had held it for `held_us`.
-    Published {
+    Uploaded {
         at: SteadyTime,
         held_us: u64,
-        due: SteadyTime,
     },
+    /// From `due` on it is reported, or reported again, in an entry of its own.
+    Published {
+        publication: Publication,
+        due: SteadyTime,
+        is_reported: bool,
+    },
+}
+
+impl State {
+    /// Whether a report is on its way to the leader.
+    fn awaits_leader(&self, now: SteadyTime) -> bool {
+        matches!(*self, State::Published { due, is_reported: true, .. } if now < due)
+    }
 }
 
 /// The order in which waiting files are uploaded, by the time since which they wait.
@@ -90,10 +110,11 @@ impl Outbox {
         let files = held.map(|object| {
             while known.next_if(|(id, _)| *id < object.id).is_some() {}
             let old = known.next_if(|(id, _)| *id == object.id);
-            let new = (State::Waiting { since: cx.now }, false);
-            let (state, has_failed) = old.map_or(new, |(_, file)| (file.state, file.has_failed));
+            let new = (State::Waiting { since: cx.now }, false, cx.now);
+            let (state, has_failed, seen_at) =
+                old.map_or(new, |(_, file)| (file.state, file.has_failed, file.seen_at));
             let first = object.holders.iter().find(|&&node| cx.cluster.member(node).up);
-            (object.id, File { is_own: first == Some(&cx.me), has_failed, state })
+            (object.id, File { is_own: first == Some(&cx.me), has_failed, seen_at, state })
         });
         self.files = files.collect();
     }
@@ -102,25 +123,43 @@ impl Outbox {
     /// that. Recorded traffic has no delay.
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
         self.start_uploads(cx, fetcher);
-        let is_reported = |file: &&File| matches!(file.state, State::Published { due, .. } if cx.now < due);
-        let mut room = MAX_REPORTED.saturating_sub(self.files.values().filter(is_reported).count());
-        for (&id, File { state, .. }) in &mut self.files {
-            if let State::Published { at, held_us, due } = state
-                && cx.now >= *due
-                && room > 0
-                && let Some(wall_us) = wall_us().or(outbox_file(cx, id).deadlines.is_empty().then_some(0))
+        let mut is_any_due = false;
+        for (&id, File { state, seen_at, .. }) in &mut self.files {
+            if let State::Uploaded { at, held_us } = *state
+                && let file = outbox_file(cx, id)
+                && let Some(wall_us) = wall_us().or(file.deadlines.is_empty().then_some(0))
             {
-                (*due, room) = (cx.now + RETRY_US, room - 1);
-                let arrived_us = wall_us.saturating_sub(cx.now - *at).saturating_sub(*held_us);
-                let Lateness { late_records, worst_delay_us } = Lateness::of(outbox_file(cx, id), arrived_us);
-                cx.emit(Output::Propose(Command::PublishedTo {
-                    sink: self.sink,
-                    file: id,
-                    delay_us: worst_delay_us,
-                    late_records,
-                }));
+                let arrived_us = wall_us.saturating_sub(cx.now - at).saturating_sub(held_us);
+                let Lateness { late_records, worst_delay_us: delay_us } = Lateness::of(file, arrived_us);
+                // `status` calls records late once their deadline passes with their file still in the outbox.
+                let has_time = Lateness::of(file, wall_us + HEAD_START_US).late_records == 0;
+                let others = if has_time { cx.cluster.nodes().skip(1).count() as u64 } else { 0 };
+                *state = State::Published {
+                    publication: Publication { sink: self.sink, file: id, delay_us, late_records },
+                    due: (at + others * REPORT_WAIT_PER_NODE_US).min(*seen_at + LATEST_REPORT_US),
+                    is_reported: false,
+                };
             }
+            is_any_due |= matches!(*state, State::Published { due, .. } if cx.now >= due);
         }
+        if is_any_due
+            && let published = self.report(cx.now)
+            && !published.is_empty()
+        {
+            cx.emit(Output::Propose(Command::Advance { commits: Vec::new(), published }));
+        }
+    }
+
+    /// The uploads that the cluster state has yet to learn of. The caller must propose them.
+    pub fn report(&mut self, now: SteadyTime) -> Vec<Publication> {
+        let on_their_way = self.files.values().filter(|file| file.state.awaits_leader(now)).count();
+        let others = self.files.values_mut().filter(|file| !file.state.awaits_leader(now));
+        let reports = others.filter_map(|file| {
+            let State::Published { publication, due, is_reported } = &mut file.state else { return None };
+            (*due, *is_reported) = (now + RETRY_US, true);
+            Some(*publication)
+        });
+        reports.take(MAX_REPORTED.saturating_sub(on_their_way)).collect()
     }
 
     fn start_uploads(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
@@ -183,7 +222,7 @@ impl Outbox {
                 *has_failed |= !durable;
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {
-                    State::Published { at: cx.now, held_us, due: SteadyTime::ZERO }
+                    State::Uploaded { at: cx.now, held_us }
                 } else {
                     State::Waiting { since: cx.now }
                 };

@@ -9,7 +9,7 @@ use crosstap_timing::{RETRY_US, SECOND, SteadyTime};
 const MAX_AT_ONCE: usize = 8;
 
 /// The least time that other holders wait before they upload a file in its first holder's place.
-const HEAD_START_US: u64 = 3 * SECOND;
+pub(super) const HEAD_START_US: u64 = 3 * SECOND;
 
 /// An upload may take this many times as long as recent ones. The window at most doubles from one round to
 /// the next, and so does an upload's duration.

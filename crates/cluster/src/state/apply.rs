@@ -1,12 +1,10 @@
 //! What each command does to the cluster state. Every replica must come to the same result, in every release,
 //! so all policy is left to the proposers. This only checks each command's conditions and records its effect.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{CommitId, Content};
-use crosstap_protocol::spans::Spans;
 
 use super::*;
 use crosstap_timing::SECOND;
@@ -22,14 +20,9 @@ impl ClusterState {
         self.version += 1;
         match command {
             Command::Boot { node, epoch, nonce } => self.boot(*node, *epoch, *nonce),
-            Command::Commit(commit) => self.commit(commit, &BTreeSet::new(), &BTreeMap::new()),
-            Command::CommitWhole { commit, whole } => self.commit(commit, whole, &BTreeMap::new()),
-            Command::CommitWithGaps { commit, whole, gaps } => self.commit(commit, whole, gaps),
-            &Command::Published { file, delay_us, late_records } => {
-                self.strike_off(SinkId::FIRST, file, delay_us, late_records)
-            }
-            &Command::PublishedTo { sink, file, delay_us, late_records } => {
-                self.strike_off(sink, file, delay_us, late_records)
+            Command::Advance { commits, published } => {
+                commits.iter().for_each(|commit| self.commit(commit));
+                published.iter().for_each(|&publication| self.strike_off(publication));
             }
             Command::SinkAddress { sink, node, address } => Arc::make_mut(&mut self.sink).note_address(
                 *sink,
@@ -125,7 +118,7 @@ impl ClusterState {
         (shard.standby, shard.moving_to) = (placement.standby, placement.moving_to);
     }
 
-    fn commit(&mut self, commit: &Commit, whole: &BTreeSet<ShardId>, gaps: &BTreeMap<TapId, Spans>) {
+    fn commit(&mut self, commit: &Commit) {
         let CommitId { node, epoch, sequence } = commit.id;
         let member = self.member(node);
         if member.epoch != epoch || sequence <= member.last_commit {
@@ -136,9 +129,9 @@ impl ClusterState {
             // again.
             return self.fence(node);
         }
-        self.add_missed(gaps);
-        for ShardCommit { shard, delta, .. } in &commit.shards {
-            if whole.contains(shard) {
+        self.add_missed(&commit.gaps);
+        for ShardCommit { shard, delta, is_whole, .. } in &commit.shards {
+            if *is_whole {
                 self.shard_mut(*shard).chain = Vec::new();
             }
             self.append_delta(*shard, delta.clone());
@@ -151,10 +144,6 @@ impl ClusterState {
         member.last_commit = sequence;
         member.outbox.extend(commit.files.iter().map(|file| (file.object.id, Arc::new(file.clone()))));
         self.totals.add(&commit.totals);
-        for (&tap, &gap_us) in &commit.gaps_us {
-            let sum_us = self.gaps_us.entry(tap).or_default();
-            *sum_us = sum_us.saturating_add(gap_us);
-        }
     }
 
     /// Adds a committed delta to a shard's chain, and drops those that it makes needless.
@@ -190,9 +179,9 @@ impl ClusterState {
             })
     }
 
-    fn strike_off(&mut self, sink: SinkId, file: ObjectId, worst_delay_us: u64, late_records: u64) {
+    fn strike_off(&mut self, Publication { sink, file, delay_us, late_records }: Publication) {
         if sink == self.sink.id() && self.member_mut(file.commit.node).outbox.remove(&file).is_some() {
-            self.totals.add(&Totals { worst_delay_us, late_records, ..Totals::default() });
+            self.totals.add(&Totals { worst_delay_us: delay_us, late_records, ..Totals::default() });
         }
     }
 

@@ -21,12 +21,10 @@ pub enum Command {
         epoch: u64,
         nonce: u64,
     },
-    Commit(Commit),
-    /// As `PublishedTo` for the first sink. Only logs of version 3 and before hold it.
-    Published {
-        file: ObjectId,
-        delay_us: u64,
-        late_records: u64,
+    /// A node's next commits, in order, and the files that it has published. Either list may be empty.
+    Advance {
+        commits: Vec<Commit>,
+        published: Vec<Publication>,
     },
     /// A node has synced further copies of these objects.
     Copied {
@@ -47,11 +45,6 @@ pub enum Command {
     Admin(AdminCommand),
     /// Stops shards whose analysis has panicked, and has their owner load them again.
     Stop(Vec<ShardFailure>),
-    /// A commit whose deltas of the `whole` shards need no earlier ones.
-    CommitWhole {
-        commit: Commit,
-        whole: BTreeSet<ShardId>,
-    },
     /// The sink has the marks of these abandoned minutes. A minute has one mark however often it is abandoned, so a late
     /// copy of this does no harm.
     Marked {
@@ -62,25 +55,11 @@ pub enum Command {
         node: NodeId,
         address: String,
     },
-    /// That sink has a file durably. It is void if the sink has been moved since. `delay_us` and `late_records` are as in
-    /// [`Totals`].
-    PublishedTo {
-        sink: SinkId,
-        file: ObjectId,
-        delay_us: u64,
-        late_records: u64,
-    },
     /// A node that had no address for the sink has found the others' at this one.
     SinkAddress {
         sink: SinkId,
         node: NodeId,
         address: String,
-    },
-    /// Like `CommitWhole`, with the time that its shards lack of each tap.
-    CommitWithGaps {
-        commit: Commit,
-        whole: BTreeSet<ShardId>,
-        gaps: BTreeMap<TapId, Spans>,
     },
     /// The leader changes nodes' [capacities](super::Member::capacity), unless `placed_version` is out of date.
     Rate {
@@ -90,14 +69,19 @@ pub enum Command {
 }
 
 impl Command {
-    pub fn commit(&self) -> Option<&Commit> {
-        match self {
-            Command::Commit(commit)
-            | Command::CommitWhole { commit, .. }
-            | Command::CommitWithGaps { commit, .. } => Some(commit),
-            _ => None,
-        }
+    pub fn commits(&self) -> &[Commit] {
+        if let Command::Advance { commits, .. } = self { commits } else { &[] }
     }
+}
+
+/// That sink has a file durably. It is void if the sink has been moved since.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    pub sink: SinkId,
+    pub file: ObjectId,
+    /// These two are as in [`Totals`].
+    pub delay_us: u64,
+    pub late_records: u64,
 }
 
 /// One node's work since its last commit. It is accepted whole or not at all, because its record file
@@ -112,8 +96,8 @@ pub struct Commit {
     pub released: Vec<ShardId>,
     pub files: Vec<OutboxFile>,
     pub totals: Totals,
-    /// Only earlier releases fill it.
-    pub gaps_us: BTreeMap<TapId, u64>,
+    /// The time that its shards lack of each tap.
+    pub gaps: BTreeMap<TapId, Spans>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -122,6 +106,8 @@ pub struct ShardCommit {
     /// The shard's `assigned_version` when the node loaded it.
     pub assigned_version: u64,
     pub delta: Delta,
+    /// Whether that needs no earlier delta.
+    pub is_whole: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -25,7 +25,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use admin_log::AdminLog;
-pub use command::{Command, Commit, Placement, ShardCommit, TapChange};
+pub use command::{Command, Commit, Placement, Publication, ShardCommit, TapChange};
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};

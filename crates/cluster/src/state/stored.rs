@@ -12,7 +12,7 @@ use super::{ClusterState, Command, v1, v2};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoredCommand {
     V1(v1::Command),
-    V2(Command),
+    V2(v2::Command),
     V3(Command),
 }
 

@@ -71,7 +71,7 @@ fn an_added_tap_starts_two_default_batches_past_the_commits_and_three_in_an_old_
     cluster.layout.step_us = crosstap_timing::DEFAULT_BATCH_US;
     let mut old = v2::ClusterState::from(&cluster);
     let add = cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
-    old.apply(&Command::Admin(add));
+    old.apply(&super::v2::Command::Admin(add));
     assert_eq!([cluster, old.upgrade()].map(|state| state.taps[1].from_us), [16 * SECOND, 18 * SECOND]);
 }
 

@@ -285,6 +285,7 @@ impl Workers {
     fn report_progress(&mut self) {
         self.progress = self.progress_without_shards();
         self.shards.values().for_each(|shard| shard.add_to(&mut self.progress));
+        self.progress.output_bytes = (self.delta_bytes + self.gathered.bytes) as u64;
         let has_ended = self.stepping.is_empty() && self.shards.values().all(|shard| shard.ended);
         self.progress.urgent = self.progress.changed && (self.is_full() || self.has_due || has_ended);
         self.emit(Outcome::Progress(self.progress));

@@ -195,16 +195,13 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
             let commit = Commit {
                 id,
                 state_version: cluster.version,
-                shards: vec![ShardCommit { shard, assigned_version, delta }],
+                shards: vec![ShardCommit { shard, assigned_version, delta, is_whole }],
                 released: Vec::new(),
                 files: Vec::new(),
                 totals: Default::default(),
-                gaps_us: BTreeMap::new(),
+                gaps: BTreeMap::new(),
             };
-            cluster.apply(&Command::CommitWhole {
-                commit,
-                whole: is_whole.then_some(shard).into_iter().collect(),
-            });
+            cluster.apply(&Command::Advance { commits: vec![commit], published: Vec::new() });
         }
         found
     };

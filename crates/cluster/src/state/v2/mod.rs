@@ -1,21 +1,23 @@
 //! The cluster state as versions 2 and 3 of the Raft log store it.
 //!
-//! Their commands are still variants of today's [`Command`], and do to these fields what they always did. So an old
-//! command is applied by upgrading the state, applying it, and dropping the newer fields again. Every replica then gives
-//! those fields their first values at the same entry, wherever its snapshot was taken.
+//! An old command is applied by upgrading it and the state, applying it, and dropping the newer fields again. Every replica
+//! then gives those fields their first values at the same entry, wherever its snapshot was taken.
 //!
 //! The layout of these types never changes. Before one of the imported types changes, its old definition is copied here.
+
+mod command;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use command::Command;
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{Admin, AdminCommand, NodeSpec, TapSpec};
 use crosstap_protocol::ids::{ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
 use serde::{Deserialize, Serialize};
 
-use super::{AdminLog, Command, Feed, OutboxFile, Settings, Shard, Stop};
+use super::{AdminLog, Feed, OutboxFile, Settings, Shard, Stop};
 use crate::settings::Layout;
 use crate::state;
 
@@ -65,7 +67,16 @@ pub(super) struct Tap {
 impl ClusterState {
     pub fn apply(&mut self, command: &Command) {
         let mut cluster = self.upgrade();
-        cluster.apply(command);
+        cluster.apply(&command.clone().upgrade());
+        // In these versions a commit that is accepted only adds up the lengths of its gaps.
+        if let Command::Commit(commit) | Command::CommitWhole { commit, .. } = command
+            && cluster.member(commit.id.node).last_commit > self.members[commit.id.node.index()].last_commit
+        {
+            for (&tap, &gap_us) in &commit.gaps_us {
+                let sum_us = cluster.gaps_us.entry(tap).or_default();
+                *sum_us = sum_us.saturating_add(gap_us);
+            }
+        }
         // In these versions an added tap starts as late as a new timeout does.
         if let Command::Admin(AdminCommand { change: Admin::AddTaps(_), .. }) = command {
             let (from_us, version) = (self.upgrade().uncommitted_time_us(), cluster.version);
