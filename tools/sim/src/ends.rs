@@ -78,23 +78,30 @@ impl WorkersEnds {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_protocol::admin::Admin;
+    use crosstap_timing::SECOND;
+
     use super::*;
+    use crate::scenario::Kind;
     use crate::workload::Workload;
     use crate::world::World;
     use crate::{Scenario, Violation, check};
 
     #[test]
     fn records_that_were_closed_at_an_end_which_their_shard_never_reached_are_wrong() {
-        let needs_its_ends = |seed| {
-            let scenario = Scenario { seed, ..Scenario::from_seed(1_860_614) };
-            let workload = Workload::new(&scenario);
-            let mut world = World::new(&scenario, &workload, false);
-            world.run().unwrap();
-            check::promises(&mut world).unwrap();
-            world.ends = Ends::default();
-            matches!(check::promises(&mut world), Err(Violation::SilentlyWrong(_)))
-        };
-        // Whether any shard reaches an early end is the race, so it is run with several timings.
-        assert!((1_860_614..1_860_654).any(needs_its_ends));
+        let mut scenario = Scenario::from_seed(1_860_614);
+        scenario.faults.retain(|fault| fault.at_us < 21 * SECOND);
+        // A tap stays retired until the others have long finished, so every shard reaches that first end.
+        let retirement = scenario.faults.iter_mut().find(|fault| fault.kind == Kind::TapRetired);
+        retirement.unwrap().for_us = 25 * SECOND;
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run().unwrap();
+        world.orders.push(Admin::AddTaps(vec![world.tap_spec(5)]));
+        world.step_operator();
+        world.run().unwrap();
+        check::promises(&mut world).unwrap();
+        world.ends = Ends::default();
+        assert!(matches!(check::promises(&mut world), Err(Violation::SilentlyWrong(_))));
     }
 }
