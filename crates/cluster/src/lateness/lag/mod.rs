@@ -294,11 +294,6 @@ impl LagTracker {
         self.present_us(now).map_or(0, |present_us| present_us.saturating_sub(now - self.awake_since))
     }
 
-    /// How far all live taps had come at the last review, if any open tap is known to be live.
-    pub fn passed_us(&self) -> Option<u64> {
-        self.present.and(self.passes.back()).map(|pass| pass.observation.capture_us)
-    }
-
     pub fn of(&self, tap: usize) -> &TapLag {
         &self.taps[tap]
     }
