@@ -21,4 +21,4 @@ mod unnamed_tunnels;
 pub use agent::{Options, Outcome};
 pub use crosstap_clock::wall_us;
 pub use fleet::Fleet;
-pub use source::{Faults, FrameSink, FrameSource, Pace, Recording, Source};
+pub use source::{Crew, Faults, FrameSink, FrameSource, Pace, Recording, Source};

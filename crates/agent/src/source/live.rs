@@ -9,11 +9,15 @@ use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
 
 use super::Slicing;
+use super::crew::Crew;
 use super::holdback::Holdback;
 use crate::shared::{Delivery, Shared};
 
 /// A new agent of a tap that was busy logs that it is dark after this long without a frame.
 const FIRST_FRAME_WAIT: Duration = Duration::from_secs(3);
+
+/// A round of this many frames gets the crew's help. That is 3 M frames a second, or a backlog.
+const CREW_FRAMES: usize = 16_384;
 
 /// A [`ClockGuard`] with real clocks, which delivers to the tap's buffer.
 pub(super) struct LiveFeed {
@@ -38,6 +42,7 @@ impl LiveFeed {
         let mut guard =
             ClockGuard::new(slicing.sharding.clone(), slicing.step_us, slicing.max_skew_us, clocks, began_us);
         guard.set_room(slicing.room);
+        guard.set_sealing_threads(Crew::spare_cores());
         let feed = LiveFeed {
             guard,
             shared: Arc::clone(shared),
@@ -66,14 +71,25 @@ impl LiveFeed {
         self.guard.push(frame, restamped);
     }
 
-    fn push_round(&mut self, round: &Round) {
+    fn handle_round(&mut self, round: &Round, crew: Option<&Crew>) {
+        self.check_clocks();
+        if let Some(until_us) = round.gap_until_us {
+            self.handle_loss(until_us);
+        }
+        *self.capture_drops.get_or_insert(0) += round.dropped;
         for (frame, ..) in round.frames() {
             if self.search.is_done() {
                 break;
             }
             self.search_for_tcp(frame);
         }
-        self.guard.push_all(round.frames());
+        match crew {
+            Some(crew) => crew.push(&mut self.guard, round.frame_count(), |places, will_read| {
+                round.some_frames(places, will_read)
+            }),
+            None => self.guard.push_all(round.frames()),
+        }
+        self.advance(round.watermark_us);
     }
 
     #[cold]
@@ -202,19 +218,22 @@ pub fn capture(
     shared: &Arc<Shared>,
     slicing: &Slicing,
 ) -> anyhow::Result<()> {
+    let crew = Crew::for_this_host()?;
     let mut feed = LiveFeed::start(shared, slicing, interface.started_us());
     feed.wait_for_counters(interface.counter_delay_us());
     feed.guard.trust_all_frames();
     let (mut was_up, mut had_lro, mut closing_us) = (true, false, None);
+    let mut next_round = None;
     let mut rounds = || loop {
-        let round = interface.poll()?;
-        feed.check_clocks();
-        if let Some(until_us) = round.gap_until_us {
-            feed.handle_loss(until_us);
+        let round = next_round.take().unwrap_or_else(|| interface.poll())?;
+        // The interface's own watermark cannot follow a clock that has been set back.
+        let is_set_back = round.watermark_us > wall_us() + slicing.max_skew_us;
+        match crew.as_ref().filter(|_| round.frame_count() >= CREW_FRAMES && !is_set_back) {
+            Some(crew) => {
+                next_round = Some(crew.beside(|| feed.handle_round(&round, Some(crew)), || interface.poll()))
+            }
+            None => feed.handle_round(&round, None),
         }
-        *feed.capture_drops.get_or_insert(0) += round.dropped;
-        feed.push_round(&round);
-        feed.advance(round.watermark_us);
         if std::mem::replace(&mut was_up, round.is_up) != round.is_up {
             tracing::warn!(tap = shared.name, "{name} is {}", if round.is_up { "up again" } else { "down" });
         }
@@ -229,8 +248,7 @@ pub fn capture(
         if shared.state.lock().closing && *closing_us.get_or_insert_with(wall_us) <= round.watermark_us {
             return Ok(());
         }
-        // The clock has been set back, and the interface's own watermark cannot follow it.
-        if round.watermark_us > wall_us() + slicing.max_skew_us {
+        if is_set_back {
             interface = Interface::open(name, options)?;
             feed.handle_loss(interface.started_us());
         }

@@ -1,5 +1,6 @@
 //! Where a tap's frames come from.
 
+mod crew;
 mod holdback;
 mod limit;
 mod live;
@@ -12,6 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::Context;
+pub use crew::Crew;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_clock::wall_us;
 use crosstap_inputs::{CapturedTap, Pipe, is_pipe};

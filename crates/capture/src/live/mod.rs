@@ -6,11 +6,14 @@ mod filter;
 mod handlers;
 mod link;
 mod losses;
+mod merge;
 mod ring;
+mod round;
 mod socket;
 
+use std::collections::VecDeque;
 use std::io;
-use std::num::NonZeroU16;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_packet::{Frame, Parser, Skip, link_type};
@@ -18,7 +21,10 @@ use crosstap_packet::{Frame, Parser, Skip, link_type};
 use self::handlers::Handlers;
 use self::link::{Counters, Links};
 use self::losses::Losses;
+use self::merge::Merge;
 use self::ring::{Merged, Ring};
+pub use self::round::Round;
+use self::round::{Frames, Waiting};
 use self::socket::Socket;
 use crate::{CaptureError, Fault};
 
@@ -28,7 +34,8 @@ const ROUND: Duration = Duration::from_millis(5);
 const IN_FLIGHT_NS: u64 = 20_000_000;
 /// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
 const CARD_COUNTER_DELAY_US: u64 = 2_500_000;
-const PREFETCH_FRAMES: usize = 12;
+/// A backlog is read in rounds of this much capture time, so that the kernel gets its first blocks back early.
+const BACKLOG_ROUND_NS: u64 = 10_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InterfaceOptions {
@@ -68,9 +75,14 @@ pub struct Interface {
     is_card: bool,
     handlers: Handlers,
     losses: Losses,
-    /// Frames in held blocks, in time order. The first `given` were in the last round.
-    waiting: Vec<Waiting>,
-    given: usize,
+    /// The frames in held blocks that have yet to be given out.
+    waiting: Merge,
+    /// Those of the rounds that may still be in use, each with its watermark.
+    given: VecDeque<(Arc<Frames>, u64)>,
+    /// Every frame that entered a ring before this time has been collected.
+    covered_ns: u64,
+    /// The last round has left blocks that the next can read at once.
+    has_backlog: bool,
     started_us: u64,
     /// Every frame before this time has been given out.
     watermark_ns: u64,
@@ -78,53 +90,6 @@ pub struct Interface {
     last_round_ns: u64,
     was_up: bool,
     removed_ns: Option<u64>,
-}
-
-#[derive(Clone, Copy)]
-struct Waiting {
-    time_ns: u64,
-    offset: u32,
-    ring: u8,
-    restamped: bool,
-    segment_len: Option<NonZeroU16>,
-}
-
-/// What an interface has to tell since the last round. Take its parts in the order of its fields.
-pub struct Round<'a> {
-    /// Frames may be missing between the last round's watermark, less [`Interface::counter_delay_us`], and this time.
-    pub gap_until_us: Option<u64>,
-    /// Frames that the card, its driver or the rings lost.
-    pub dropped: u64,
-    /// False while the interface is disabled or has no carrier. That time is a gap too.
-    pub is_up: bool,
-    /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
-    pub has_lro: bool,
-    frames: &'a [Waiting],
-    /// No later round has an earlier frame.
-    pub watermark_us: u64,
-    interface: &'a Interface,
-}
-
-impl<'a> Round<'a> {
-    /// The frames in time order, each with whether its time is a stand-in. One that offload has merged
-    /// comes with the length to [`split`](crosstap_packet::Packet::split) it by.
-    #[inline]
-    pub fn frames(&self) -> impl Iterator<Item = (Frame<'a>, bool, Option<NonZeroU16>)> + use<'a> {
-        let Interface { rings, link_type, .. } = self.interface;
-        let frames = self.frames;
-        frames.iter().enumerate().map(move |(index, waiting)| {
-            if let Some(later) = frames.get(index + PREFETCH_FRAMES) {
-                rings[usize::from(later.ring)].prefetch(later.offset);
-            }
-            // SAFETY: a block is released only by a `poll` after the one that gave out its last frame.
-            let (data, wire_len) = unsafe { rings[usize::from(waiting.ring)].frame(waiting.offset) };
-            (
-                Frame { time_us: waiting.time_ns / 1000, link_type: *link_type, wire_len, data },
-                waiting.restamped,
-                waiting.segment_len,
-            )
-        })
-    }
 }
 
 impl Interface {
@@ -182,8 +147,10 @@ impl Interface {
             is_card: link.is_card,
             handlers: Handlers::default(),
             losses: Losses::default(),
-            waiting: Vec::new(),
-            given: 0,
+            waiting: Merge::default(),
+            given: VecDeque::new(),
+            covered_ns: opening_ns,
+            has_backlog: false,
             started_us: wall_clock_ns() / 1000 + 1,
             watermark_ns: opening_ns,
             last_round: Instant::now(),
@@ -205,10 +172,12 @@ impl Interface {
 
     /// Waits at most 5 ms and returns the next round, whose watermark moves on a quiet interface too.
     /// A removed interface gives its remaining frames, then [`Fault::InterfaceRemoved`].
-    pub fn poll(&mut self) -> Result<Round<'_>, CaptureError> {
-        self.waiting.drain(..std::mem::take(&mut self.given));
-        self.rings.iter_mut().for_each(|ring| ring.release_before(self.watermark_ns));
-        std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
+    /// Earlier rounds may still be in use, but the rings have that much less room until they are dropped.
+    pub fn poll(&mut self) -> Result<Round, CaptureError> {
+        let mut list = self.release();
+        if !self.has_backlog {
+            std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
+        }
         self.last_round = Instant::now();
 
         // The clock is read first: the counters then tell of every loss before the watermark.
@@ -216,14 +185,34 @@ impl Interface {
         let (dropped, is_up) =
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
         let dropped = dropped + self.collect(now_ns);
-        let (frames, watermark_us) =
-            (&self.waiting[..self.given], self.watermark_ns.saturating_sub(1) / 1000);
+        self.waiting.take_before(self.watermark_ns, &mut list);
+        let watermark_us = self.watermark_ns.saturating_sub(1) / 1000;
         let has_lro = self.rings[0].socket.has_lro(self.index);
-        let is_inexact = has_lro && frames.iter().any(|frame| frame.segment_len.is_some());
+        let is_inexact = has_lro && list.iter().any(|frame| frame.segment_len.is_some());
         let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
         let gap_until_us = is_gap.then(|| wall_clock_ns() / 1000 + 1);
         self.was_up = is_up;
-        Ok(Round { gap_until_us, dropped, is_up, has_lro, frames, watermark_us, interface: self })
+        let rings = self.rings.iter().map(|ring| Arc::clone(&ring.memory)).collect();
+        let frames = Arc::new(Frames { list, rings, link_type: self.link_type });
+        self.given.push_back((Arc::clone(&frames), self.watermark_ns));
+        Ok(Round { gap_until_us, dropped, is_up, has_lro, frames, watermark_us })
+    }
+
+    /// Gives the kernel the blocks of the rounds that have been dropped. Returns an empty list with the memory of one.
+    fn release(&mut self) -> Vec<Waiting> {
+        let (mut list, mut unused_ns) = (Vec::new(), 0);
+        while let Some((frames, watermark_ns)) = self.given.front_mut()
+            && let Some(frames) = Arc::get_mut(frames)
+        {
+            (list, unused_ns) = (std::mem::take(&mut frames.list), *watermark_ns);
+            self.given.pop_front();
+        }
+        // The next round's restamped frames lie just before that watermark.
+        let first = self.given.iter().find_map(|(frames, _)| frames.list.first());
+        let unused_ns = first.map_or(unused_ns, |first| first.time_ns.min(unused_ns));
+        self.rings.iter_mut().for_each(|ring| ring.release_before(unused_ns));
+        list.clear();
+        list
     }
 
     /// The frames known to be lost since the last round, and whether the interface stayed up.
@@ -256,9 +245,11 @@ impl Interface {
         // A frame that comes after its time has passed, or from the future, is due at once.
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
         let future_ns = now_ns + 1_000_000_000;
+        let has_stepped_back = now_ns < self.last_round_ns;
+        let enough_ns = if has_stepped_back { u64::MAX } else { self.covered_ns + BACKLOG_ROUND_NS };
         let (mut covered_ns, mut lost) = (now_ns, 0);
         for (index, ring) in self.rings.iter_mut().enumerate() {
-            covered_ns = covered_ns.min(ring.collect(now_ns, |found| {
+            covered_ns = covered_ns.min(ring.collect(now_ns, enough_ns, |found| {
                 let (stamp_ns, offset) = (found.stamp_ns, found.offset);
                 if found.received_as.is_some_and(|protocol| !self.handlers.handle_frame(protocol, stamp_ns)) {
                     self.losses.handle_unhandled(stamp_ns);
@@ -279,23 +270,30 @@ impl Interface {
                 let time_ns = if restamped { stand_in_ns } else { stamp_ns };
                 // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
                 if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
-                    self.waiting.push(Waiting { time_ns, offset, ring: index as u8, restamped, segment_len });
+                    let (len, ring) = (data.len() as u16, index as u8);
+                    self.waiting.add(Waiting {
+                        time_ns,
+                        offset,
+                        wire_len,
+                        len,
+                        ring,
+                        restamped,
+                        segment_len,
+                    });
                 }
                 time_ns
             }));
         }
-        // This sort merges the runs that it finds, and each ring is nearly one run.
-        self.waiting.sort_by_key(|waiting| waiting.time_ns);
-        let has_stepped_back = now_ns < self.last_round_ns;
+        self.covered_ns = covered_ns;
+        self.has_backlog = covered_ns >= enough_ns && self.rings.iter().any(|ring| ring.has_backlog);
         lost += self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
-        let due_ns = match self.waiting.last() {
+        let due_ns = match self.waiting.sort() {
             // The clock has stepped back. Waiting for it to catch up would fill the rings.
-            Some(last) if has_stepped_back => last.time_ns + 1,
+            Some(last_ns) if has_stepped_back => last_ns + 1,
             _ => covered_ns.min(self.losses.unsettled_from_ns()).saturating_sub(IN_FLIGHT_NS),
         };
         self.last_round_ns = now_ns;
         self.watermark_ns = self.watermark_ns.max(due_ns);
-        self.given = self.waiting.partition_point(|waiting| waiting.time_ns < self.watermark_ns);
         lost
     }
 }

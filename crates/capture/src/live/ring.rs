@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::mem::offset_of;
 use std::num::NonZeroU16;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crosstap_packet::prefetch;
@@ -17,6 +18,8 @@ const BLOCK_BYTES: usize = 64 << 10;
 /// times its blocks, however light the traffic.
 const RETIRE_MS: u32 = 30;
 
+/// So many finished blocks are no backlog, however much time they span.
+const ROUTINE_BLOCKS: usize = 2;
 const PREFETCH_BYTES: usize = 2048;
 
 const BLOCK_HEADER: usize = offset_of!(tpacket_block_desc, hdr);
@@ -36,6 +39,7 @@ pub(super) enum Merged {
 /// A frame that [`Ring::collect`] has found.
 pub(super) struct Found<'a> {
     pub stamp_ns: u64,
+    /// Where `data` begins in the ring's [`Mapping`].
     pub offset: u32,
     pub data: &'a [u8],
     pub wire_len: u32,
@@ -46,17 +50,50 @@ pub(super) struct Found<'a> {
 
 pub(super) struct Ring {
     pub socket: Socket,
-    memory: *mut u8,
+    pub memory: Arc<Mapping>,
     blocks: usize,
     /// The reader owns `held.len()` blocks from this one on.
     oldest_block: usize,
     /// The latest frame time in each.
     held: VecDeque<u64>,
     covered_ns: u64,
+    /// Whether [`Ring::collect`] has left finished blocks.
+    pub has_backlog: bool,
 }
 
-// SAFETY: the mapping belongs to this value alone, and to no thread.
-unsafe impl Send for Ring {}
+/// A ring's memory.
+pub(super) struct Mapping {
+    start: *mut u8,
+    len: usize,
+}
+
+// SAFETY: the mapping belongs to no thread.
+unsafe impl Send for Mapping {}
+// SAFETY: this side writes to it only atomically.
+unsafe impl Sync for Mapping {}
+
+impl Mapping {
+    /// # Safety
+    /// They are those of a frame that [`Ring::collect`] has found, and its block is not released while they are in use.
+    #[inline]
+    pub unsafe fn bytes(&self, offset: u32, len: usize) -> &[u8] {
+        // SAFETY: the kernel writes nothing to a block that it has handed over.
+        unsafe { std::slice::from_raw_parts(self.start.add(offset as usize), len) }
+    }
+
+    /// Starts loading the first bytes of a frame.
+    #[inline]
+    pub fn prefetch(&self, offset: u32) {
+        [0, 64].into_iter().for_each(|at| prefetch(self.start.wrapping_add(offset as usize + at)));
+    }
+}
+
+impl Drop for Mapping {
+    fn drop(&mut self) {
+        // SAFETY: this is the mapping made in `Ring::new`, and nothing borrows from it any more.
+        unsafe { libc::munmap(self.start.cast(), self.len) };
+    }
+}
 
 impl Ring {
     pub fn new(socket: Socket, bytes: usize) -> io::Result<Ring> {
@@ -66,6 +103,8 @@ impl Ring {
             libc::PACKET_VERSION,
             &(libc::tpacket_versions::TPACKET_V3 as libc::c_int),
         )?;
+        // The kernel then stamps a frame once, on arrival. Otherwise each capture of it would read the clock anew.
+        socket.set(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)?;
         let request = libc::tpacket_req3 {
             tp_block_size: BLOCK_BYTES as u32,
             tp_block_nr: blocks as u32,
@@ -86,26 +125,29 @@ impl Ring {
         }
         Ok(Ring {
             socket,
-            memory: memory.cast(),
+            memory: Arc::new(Mapping { start: memory.cast(), len }),
             blocks,
             oldest_block: 0,
             held: VecDeque::new(),
             covered_ns: 0,
+            has_backlog: false,
         })
     }
 
     fn block_field(&self, block: usize, field: usize) -> &AtomicU32 {
         assert!(block < self.blocks);
         // SAFETY: the field is an aligned word inside the mapping, which this side only accesses atomically.
-        unsafe { AtomicU32::from_ptr(self.memory.add(block * BLOCK_BYTES + field).cast()) }
+        unsafe { AtomicU32::from_ptr(self.memory.start.add(block * BLOCK_BYTES + field).cast()) }
     }
 
     /// Takes over the blocks that the kernel has finished. `found` gets each frame,
-    /// and returns the time that it gives the frame.
+    /// and returns the time that it gives the frame. It leaves a backlog's blocks that lie beyond `enough_ns`.
     ///
     /// Returns a time, at most `now_ns`, before which no further frame entered the ring. That comes
     /// from the unfinished block itself, so a late retire timer can delay it but not make it wrong.
-    pub fn collect(&mut self, now_ns: u64, mut found: impl FnMut(Found) -> u64) -> u64 {
+    pub fn collect(&mut self, now_ns: u64, enough_ns: u64, mut found: impl FnMut(Found) -> u64) -> u64 {
+        let least_held = self.held.len() + ROUTINE_BLOCKS;
+        self.has_backlog = false;
         while self.held.len() < self.blocks {
             let block = (self.oldest_block + self.held.len()) % self.blocks;
             let status = self.block_field(block, STATUS).load(Ordering::Acquire);
@@ -116,13 +158,17 @@ impl Ring {
                 }
                 break;
             }
+            if self.held.len() >= least_held && (enough_ns..now_ns).contains(&self.covered_ns) {
+                self.has_backlog = true;
+                return self.covered_ns;
+            }
             let mut offset =
                 (block * BLOCK_BYTES) as u32 + self.block_field(block, FIRST_FRAME).load(Ordering::Relaxed);
             let (mut latest_ns, mut fetched) = (0, offset as usize);
             for _ in 0..frames {
                 // Another CPU wrote the frames, and each header must be read to find the next.
                 while fetched < offset as usize + PREFETCH_BYTES {
-                    prefetch(self.memory.wrapping_add(fetched));
+                    prefetch(self.memory.start.wrapping_add(fetched));
                     fetched += 64;
                 }
                 // SAFETY: the status says that the block is ours, and the kernel chained its frames.
@@ -153,20 +199,12 @@ impl Ring {
         }
     }
 
-    /// Starts loading the ring's header of a frame, and the frame's first bytes after it.
-    #[inline]
-    pub fn prefetch(&self, offset: u32) {
-        for line in 0..3 {
-            prefetch(self.memory.wrapping_add(offset as usize + line * 64));
-        }
-    }
-
     /// # Safety
     /// `offset` is that of a frame in a block that the reader owns.
     #[inline]
     unsafe fn header(&self, offset: u32) -> &tpacket3_hdr {
         // SAFETY: the kernel aligns frames, and writes nothing to a block that it has handed over.
-        unsafe { &*self.memory.add(offset as usize).cast() }
+        unsafe { &*self.memory.start.add(offset as usize).cast() }
     }
 
     /// # Safety
@@ -181,8 +219,8 @@ impl Ring {
 
         // SAFETY: the block is ours. The kernel puts the address after the header, and the offload
         // header, which a socket with link headers has asked for, just before the frame.
-        let (header, address, (data, wire_len), offload) = unsafe {
-            let (header, start) = (self.header(offset), self.memory.add(offset as usize));
+        let (header, address, offload) = unsafe {
+            let (header, start) = (self.header(offset), self.memory.start.add(offset as usize));
             let address = start.add(size_of::<tpacket3_hdr>().next_multiple_of(libc::TPACKET_ALIGNMENT));
             let offload = self.socket.has_link_headers.then(|| {
                 start
@@ -190,7 +228,7 @@ impl Ring {
                     .cast::<[u8; OFFLOAD_HEADER_LEN]>()
                     .read()
             });
-            (header, &*address.cast::<sockaddr_ll>(), self.frame(offset), offload.unwrap_or_default())
+            (header, &*address.cast::<sockaddr_ll>(), offload.unwrap_or_default())
         };
         let merged = match (offload[1] & 0x7f, NonZeroU16::new(u16::from_ne_bytes([offload[4], offload[5]])))
         {
@@ -201,28 +239,10 @@ impl Ring {
         let received_as =
             (address.sll_pkttype != libc::PACKET_OUTGOING).then_some(u16::from_be(address.sll_protocol));
         let stamp_ns = u64::from(header.tp_sec) * 1_000_000_000 + u64::from(header.tp_nsec);
-        Found { stamp_ns, offset, data, wire_len, merged, received_as }
-    }
-
-    /// A frame's captured bytes and its length on the wire.
-    ///
-    /// # Safety
-    /// `offset` came from [`Ring::collect`], and the frame's block has not been released.
-    #[inline]
-    pub unsafe fn frame(&self, offset: u32) -> (&[u8], u32) {
+        let offset = offset + u32::from(header.tp_mac);
         // SAFETY: the block is ours, and the header says where in it the kernel put the bytes.
-        unsafe {
-            let header = self.header(offset);
-            let start = self.memory.add(offset as usize + usize::from(header.tp_mac));
-            (std::slice::from_raw_parts(start, header.tp_snaplen as usize), header.tp_len)
-        }
-    }
-}
-
-impl Drop for Ring {
-    fn drop(&mut self) {
-        // SAFETY: this is the mapping made in `new`, and nothing borrows from it any more.
-        unsafe { libc::munmap(self.memory.cast(), self.blocks * BLOCK_BYTES) };
+        let data = unsafe { self.memory.bytes(offset, header.tp_snaplen as usize) };
+        Found { stamp_ns, offset, data, wire_len: header.tp_len, merged, received_as }
     }
 }
 

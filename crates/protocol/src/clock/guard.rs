@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 use std::ops::Range;
 
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Feed, Grid, ParseCounters, Sharding, StepRoom};
+use crosstap_slice::{Batch, Feed, Grid, ParseCounters, ParseNow, PlainParse, Sharding, StepRoom};
 
 use crosstap_timing::SteadyTime;
 
@@ -28,6 +28,7 @@ pub struct ClockGuard {
     sharding: Sharding,
     step_us: u64,
     room: StepRoom,
+    sealing_threads: usize,
     max_skew_us: u64,
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
@@ -61,6 +62,7 @@ impl ClockGuard {
             sharding,
             step_us,
             room: StepRoom::DEFAULT,
+            sealing_threads: 0,
             max_skew_us,
             earlier_counters: ParseCounters::default(),
             delivered_at: clocks.steady,
@@ -86,6 +88,12 @@ impl ClockGuard {
         self.room = room;
         self.feed.batcher.set_room(room);
         self.strays.batcher.set_room(room);
+    }
+
+    /// See [`Batcher::set_sealing_threads`](crosstap_slice::Batcher::set_sealing_threads).
+    pub fn set_sealing_threads(&mut self, threads: usize) {
+        self.sealing_threads = threads;
+        self.feed.batcher.set_sealing_threads(threads);
     }
 
     pub fn skew_us(&self) -> Option<i64> {
@@ -160,16 +168,25 @@ impl ClockGuard {
 
     /// Takes frames, each with whether it is restamped, and the length of its segments if it is merged.
     #[inline]
-    pub fn push_all<'f>(&mut self, mut frames: impl Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>) {
+    pub fn push_all<'f>(&mut self, frames: impl Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>) {
+        self.push_parsed(frames.map(|frame| (frame, ParseNow)));
+    }
+
+    /// The same for frames that may have been [parsed ahead](crosstap_slice::ParsedAhead).
+    #[inline]
+    pub fn push_parsed<'f>(
+        &mut self,
+        mut frames: impl Iterator<Item = ((Frame<'f>, bool, Option<NonZeroU16>), impl PlainParse)>,
+    ) {
         loop {
             let (trusted_us, mut newest_us, mut other) = (self.trusted_us(), self.newest_us, None);
-            self.feed.push_all(frames.by_ref().map_while(|(frame, restamped, segment_len)| {
+            self.feed.push_parsed(frames.by_ref().map_while(|((frame, restamped, segment_len), parse)| {
                 if restamped || segment_len.is_some() || !trusted_us.contains(&frame.time_us) {
                     other = Some((frame, restamped, segment_len));
                     return None;
                 }
                 newest_us = newest_us.max(frame.time_us);
-                Some(frame)
+                Some((frame, parse))
             }));
             self.newest_us = newest_us;
             match other {
@@ -250,8 +267,10 @@ impl ClockGuard {
         let Guarded { batches, mut strays, counters } = self.close();
         strays.extend(batches);
         let (room, may_have_hosts_frames) = (self.room, self.feed.may_have_hosts_frames);
+        let sealing_threads = self.sealing_threads;
         *self = ClockGuard::new(self.sharding.clone(), self.step_us, self.max_skew_us, clocks, u64::MAX);
         self.set_room(room);
+        self.set_sealing_threads(sealing_threads);
         self.feed.may_have_hosts_frames = may_have_hosts_frames;
         self.earlier_counters = counters.clone();
         Guarded { batches: Vec::new(), strays, counters }

@@ -35,6 +35,13 @@ impl ClosedStep {
         &self.logs[usize::from(shard)]
     }
 
+    /// Takes out the logs that hold packets and have yet to be sealed.
+    pub(super) fn take_logs(&mut self) -> Vec<(u16, Log)> {
+        let logs =
+            self.shards.by_ref().map(|shard| (shard, std::mem::take(&mut self.logs[usize::from(shard)])));
+        logs.filter(|(_, log)| !log.chunks.is_empty()).collect()
+    }
+
     /// Gives the `open` logs the memory that a sealed shard no longer needs.
     pub(super) fn release(&mut self, shard: u16, open: &mut Logs) {
         open.reuse(shard, &mut self.logs[usize::from(shard)]);

@@ -77,6 +77,28 @@ fn batches_that_are_written_bit_by_bit_among_later_packets_are_the_same() {
     }
 }
 
+#[test]
+fn sealing_threads_give_the_same_batches_also_of_a_step_in_parts() {
+    let traffic = Traffic::new(&"carrier,taps=1,pps=1M,duration=800ms".parse().unwrap());
+    let cut = |threads| {
+        let room = StepRoom { enough_bytes: 1, ..StepRoom::DEFAULT };
+        let mut feed = Feed::with(batcher_with(Sharding::new([0; 16], 300), SECOND / 2, room));
+        feed.batcher.set_sealing_threads(threads);
+        let (mut tap, mut block, mut batches) = (traffic.tap(0), Block::default(), Vec::new());
+        while tap.fill(&mut block) {
+            feed.push_all(block.frames());
+            batches.extend(feed.batcher.poll_batch_within(5000));
+        }
+        feed.batcher.finish();
+        batches.extend(drain(&mut feed.batcher));
+        batches
+    };
+    let alone = cut(0);
+    let most = alone.iter().map(Batch::packets).max();
+    assert!(most > Some(400_000), "half of {most:?} packets are not worth two threads");
+    assert!(cut(3) == alone);
+}
+
 fn batcher_with(sharding: Sharding, step_us: u64, room: StepRoom) -> Batcher {
     let mut batcher = Batcher::new(sharding, step_us);
     batcher.set_room(room);

@@ -1,0 +1,72 @@
+//! Times a live tap behind its interface, on as many cores as it may use: frames go from memory through the clock guard
+//! into batches. The profile's first tap is played over and over.
+//!
+//!     cargo build --release -p crosstap-agent --example crew_speed
+//!     taskset -c 0-3 target/release/examples/crew_speed full,duration=2s
+
+use std::time::Instant;
+
+use crosstap_agent::Crew;
+use crosstap_packet::Frame;
+use crosstap_protocol::clock::{ClockGuard, Estimate, Reading};
+use crosstap_slice::Sharding;
+use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_traffic::{Block, Profile, Traffic};
+use rustix::time::{ClockId, clock_gettime};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const ROUND_FRAMES: usize = 65_536;
+const LAPS: u64 = 8;
+
+fn cpu_ns() -> i64 {
+    let time = clock_gettime(ClockId::ProcessCPUTime);
+    time.tv_sec * 1_000_000_000 + time.tv_nsec
+}
+
+fn true_clocks(wall_us: u64) -> Reading {
+    let cluster = Estimate { offset_us: 0, transit_us: 0 };
+    Reading { steady: SteadyTime::from_micros(wall_us), wall_us, has_stepped: false, cluster }
+}
+
+fn main() -> anyhow::Result<()> {
+    let profile: Profile = std::env::args().nth(1).as_deref().unwrap_or("full,duration=2s").parse()?;
+    let (mut tap, mut block) = (Traffic::new(&profile).tap(0), Block::default());
+    let blocks =
+        Vec::from_iter(std::iter::from_fn(|| tap.fill(&mut block).then(|| std::mem::take(&mut block))));
+    let frames = Vec::from_iter(blocks.iter().flat_map(Block::frames));
+
+    let (start_us, crew) = (profile.start_us(), Crew::for_this_host()?);
+    let sharding = Sharding::new([7; 16], 1024);
+    let mut guard = ClockGuard::new(sharding, 2 * SECOND, SECOND / 4, true_clocks(start_us), start_us);
+    guard.set_sealing_threads(Crew::spare_cores());
+    let (began, began_cpu_ns, mut batched) = (Instant::now(), cpu_ns(), 0);
+    for shift_us in (0..LAPS).map(|lap| lap * profile.duration().as_micros() as u64) {
+        for round in frames.chunks(ROUND_FRAMES) {
+            let some = |places: std::ops::Range<usize>, will_read: bool| {
+                places.map(move |at| {
+                    if let Some(later) = round.get(at + 12).filter(|_| will_read) {
+                        crosstap_packet::prefetch_bytes(later.data.as_ptr(), 65);
+                    }
+                    (Frame { time_us: round[at].time_us + shift_us, ..round[at] }, false, None)
+                })
+            };
+            let end_us = round[round.len() - 1].time_us + shift_us;
+            guard.handle_clocks(true_clocks(end_us));
+            match &crew {
+                Some(crew) => crew.push(&mut guard, round.len(), some),
+                None => guard.push_all(some(0..round.len(), true)),
+            }
+            guard.advance(end_us);
+            batched +=
+                guard.poll_delivery().iter().flat_map(|it| &it.batches).map(|it| it.packets()).sum::<u64>();
+        }
+    }
+    batched += guard.close().batches.iter().map(|batch| batch.packets()).sum::<u64>();
+    anyhow::ensure!(batched == LAPS * frames.len() as u64, "only {batched} packets are in the batches");
+    let (rate, each_ns) =
+        (batched as f64 / began.elapsed().as_secs_f64(), (cpu_ns() - began_cpu_ns) as f64 / batched as f64);
+    println!("{:.1} M packets/s, {each_ns:.1} ns of CPU each", rate / 1e6);
+    Ok(())
+}

@@ -1,0 +1,125 @@
+//! The threads that help a live feed's own thread, while frames come fast.
+//!
+//! They only parse. The feed's thread still takes every frame, in order, so the clock guard, darkness, fragments and
+//! the order of mirrors see exactly what they would see without help.
+
+#[cfg(test)]
+mod tests;
+
+use std::num::NonZeroU16;
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use crosstap_packet::Frame;
+use crosstap_protocol::clock::ClockGuard;
+use crosstap_slice::ParsedAhead;
+use parking_lot::Mutex;
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+
+/// A thread takes this many frames at a time: a *piece*.
+const PIECE_FRAMES: usize = 1024;
+/// So many pieces may be parsed ahead of the feed. They take 12 MiB.
+const PIECES: usize = 128;
+/// More would only wait for the feed's thread.
+const MOST_THREADS: usize = 5;
+
+/// What [`ClockGuard::push_all`] takes.
+type Captured<'f> = (Frame<'f>, bool, Option<NonZeroU16>);
+
+/// Its threads sleep while it is not used.
+pub struct Crew {
+    pool: ThreadPool,
+    pieces: Vec<Mutex<Piece>>,
+}
+
+/// It is locked for as long as it is being parsed.
+#[derive(Default)]
+struct Piece {
+    state: State,
+    parsed: ParsedAhead,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum State {
+    #[default]
+    Untouched,
+    Parsed,
+    Pushed,
+}
+
+impl Crew {
+    /// How many threads are worth running beside a feed's own. It follows the process's affinity and CPU quota.
+    pub fn spare_cores() -> usize {
+        std::thread::available_parallelism().map_or(0, |cores| MOST_THREADS.min(cores.get() - 1))
+    }
+
+    /// `None` on a single core.
+    pub fn for_this_host() -> Result<Option<Crew>, ThreadPoolBuildError> {
+        Some(Crew::spare_cores()).filter(|&cores| cores > 0).map(Crew::new).transpose()
+    }
+
+    fn new(threads: usize) -> Result<Crew, ThreadPoolBuildError> {
+        let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "crew".into()).build()?;
+        Ok(Crew { pool, pieces: (0..PIECES).map(|_| Mutex::default()).collect() })
+    }
+
+    /// Runs `own` on this thread and `other` on one of the crew's, and returns what that gives.
+    pub fn beside<T: Send>(&self, own: impl FnOnce(), other: impl FnOnce() -> T + Send) -> T {
+        let mut result = None;
+        self.pool.in_place_scope(|scope| {
+            scope.spawn(|_| result = Some(other()));
+            own();
+        });
+        result.expect("a scope waits for its tasks")
+    }
+
+    /// Does what `guard.push_all(frames(0..count, true))` does. The flag says whether the frames' bytes will be read.
+    pub fn push<'f, I: ExactSizeIterator<Item = Captured<'f>>>(
+        &self,
+        guard: &mut ClockGuard,
+        count: usize,
+        frames: impl Fn(Range<usize>, bool) -> I + Sync,
+    ) {
+        for first in (0..count).step_by(PIECES * PIECE_FRAMES) {
+            let pieces = &self.pieces[..PIECES.min((count - first).div_ceil(PIECE_FRAMES))];
+            let start = |index: usize| count.min(first + index * PIECE_FRAMES);
+            self.push_pieces(guard, pieces, |index, will_read| {
+                frames(start(index)..start(index + 1), will_read)
+            });
+        }
+    }
+
+    fn push_pieces<'f, I: ExactSizeIterator<Item = Captured<'f>>>(
+        &self,
+        guard: &mut ClockGuard,
+        pieces: &[Mutex<Piece>],
+        frames: impl Fn(usize, bool) -> I + Sync,
+    ) {
+        pieces.iter().for_each(|piece| piece.lock().state = State::Untouched);
+        let next = AtomicUsize::new(0);
+        // Returns false once every piece has been offered to a thread.
+        let parse_next = || {
+            let index = next.fetch_add(1, Ordering::Relaxed);
+            if let Some(mut piece) = pieces.get(index).and_then(Mutex::try_lock)
+                && piece.state == State::Untouched
+            {
+                piece.parsed.parse(frames(index, true).map(|(frame, ..)| frame));
+                piece.state = State::Parsed;
+            }
+            index < pieces.len()
+        };
+        self.pool.in_place_scope(|scope| {
+            (0..self.pool.current_num_threads()).for_each(|_| scope.spawn(|_| while parse_next() {}));
+            for (index, piece) in pieces.iter().enumerate() {
+                // Rather than wait for a piece, this thread parses a later one.
+                while piece.is_locked() && parse_next() {}
+                let mut piece = piece.lock();
+                match std::mem::replace(&mut piece.state, State::Pushed) {
+                    State::Parsed => guard
+                        .push_parsed(frames(index, piece.parsed.has_unparsed()).zip(piece.parsed.parses())),
+                    _ => guard.push_all(frames(index, true)),
+                }
+            }
+        });
+    }
+}

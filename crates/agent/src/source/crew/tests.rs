@@ -1,0 +1,154 @@
+//! A feed that has help makes the same batches as one that has none.
+
+use std::sync::Once;
+
+use crosstap_protocol::clock::{Estimate, Reading};
+use crosstap_slice::{Batch, Sharding};
+use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_traffic::{Block, Profile, Traffic};
+
+use super::*;
+
+struct Owned {
+    time_us: u64,
+    wire_len: u32,
+    data: Vec<u8>,
+    restamped: bool,
+    segment_len: Option<NonZeroU16>,
+}
+
+impl Owned {
+    fn captured(&self) -> Captured<'_> {
+        let frame = Frame { time_us: self.time_us, link_type: 1, wire_len: self.wire_len, data: &self.data };
+        (frame, self.restamped, self.segment_len)
+    }
+
+    /// Puts it behind Ethernet, IPv4 from 192.0.2.1 to 192.0.2.`to`, and a tunnel's header.
+    fn wrap(&mut self, to: u8, protocol: u8, header: &[u8]) {
+        self.wire_len += 34 + header.len() as u32;
+        let [high, low] = (self.wire_len as u16 - 14).to_be_bytes();
+        let ip = [8, 0, 0x45, 0, high, low, 0, 0, 0, 0, 64, protocol, 0, 0, 192, 0, 2, 1, 192, 0, 2, to];
+        self.data = [&self.data[..12], &ip, header, &self.data].concat();
+    }
+
+    fn wrap_in_vxlan(&mut self, to: u8) {
+        let [high, low] = (self.wire_len as u16 + 16).to_be_bytes();
+        self.wrap(to, 17, &[0xc0, 0, 0x12, 0xb5, high, low, 0, 0, 8, 0, 0, 0, 0, 0, 1, 0]);
+    }
+}
+
+fn generate(profile: &str) -> Vec<Owned> {
+    let profile: Profile = profile.parse().unwrap();
+    let (mut tap, mut block, mut frames) = (Traffic::new(&profile).tap(0), Block::default(), Vec::new());
+    while tap.fill(&mut block) {
+        frames.extend(block.frames().map(|Frame { time_us, wire_len, data, .. }| Owned {
+            time_us,
+            wire_len,
+            data: data.to_vec(),
+            restamped: false,
+            segment_len: None,
+        }));
+    }
+    frames
+}
+
+#[derive(Default, PartialEq)]
+struct Made {
+    batches: Vec<Batch>,
+    strays: Vec<Batch>,
+    counters: String,
+}
+
+fn feed(frames: &[Owned], round_frames: usize, threads: usize) -> Made {
+    let clocks = |wall_us| {
+        let cluster = Estimate { offset_us: 0, transit_us: 0 };
+        Reading { steady: SteadyTime::from_micros(wall_us), wall_us, has_stepped: false, cluster }
+    };
+    let (start_us, crew) =
+        (frames[0].time_us / SECOND * SECOND, (threads > 0).then(|| Crew::new(threads).unwrap()));
+    let mut guard =
+        ClockGuard::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4, clocks(start_us), start_us);
+    guard.set_sealing_threads(threads);
+    for round in frames.chunks(round_frames) {
+        let some = |places: Range<usize>, _| round[places].iter().map(Owned::captured);
+        let end_us = round.iter().rev().take(2).map(|frame| frame.time_us).min().unwrap();
+        guard.handle_clocks(clocks(end_us));
+        match &crew {
+            Some(crew) => crew.push(&mut guard, round.len(), some),
+            None => guard.push_all(some(0..round.len(), true)),
+        }
+        guard.advance(end_us);
+    }
+    let end = guard.close();
+    Made { batches: end.batches, strays: end.strays, counters: format!("{:?}", end.counters) }
+}
+
+/// Returns what any number of threads make of the frames.
+fn assert_same_with_help(frames: &[Owned], round_frames: usize) -> Made {
+    static NAMED: Once = Once::new();
+    NAMED.call_once(|| crosstap_packet::name_tunnel_ends(vec!["192.0.2.0/30".parse().unwrap()]));
+    let alone = feed(frames, round_frames, 0);
+    for threads in [1, 3] {
+        assert!(feed(frames, round_frames, threads) == alone, "with {threads} more threads");
+    }
+    alone
+}
+
+fn packets(batches: &[Batch]) -> usize {
+    batches.iter().map(|batch| batch.packets() as usize).sum()
+}
+
+/// The seconds of the minute in which lossy batches end, apart from those at the feed's start and stop.
+fn gaps(made: &Made) -> Vec<u64> {
+    let inner = &made.batches[1..made.batches.len() - 1];
+    inner.iter().filter(|batch| batch.lossy).map(|batch| batch.to_us / SECOND % 60).collect()
+}
+
+#[test]
+fn an_elephant_among_other_traffic_in_rounds_that_exceed_the_pieces() {
+    let frames = generate("elephant,taps=1,pps=500k,established=1k,duration=60ms");
+    assert_eq!(packets(&assert_same_with_help(&frames, 150_000).batches), frames.len());
+}
+
+#[test]
+fn odd_frames_of_every_kind_and_a_dark_mirror() {
+    let mut frames = generate("demo,taps=1,pps=8k,established=300,duration=10s");
+    frames.retain(|frame| !(5..7).contains(&(frame.time_us / SECOND % 60)));
+    for (at, frame) in frames.iter_mut().enumerate() {
+        match at % 997 {
+            100 => frame.time_us -= 700,
+            200 => frame.restamped = true,
+            300..320 => frame.segment_len = NonZeroU16::new(500),
+            400..420 => frame.data[12..14].copy_from_slice(&[8, 6]),
+            500..520 => drop(frame.data.splice(12..12, [0x81, 0, 0, 1])),
+            600..700 => frame.wrap_in_vxlan(2),
+            700..710 => frame.wrap_in_vxlan(200),
+            _ => {}
+        }
+    }
+    frames[5].data.truncate(40);
+    frames[50].time_us += 3600 * SECOND;
+    let made = assert_same_with_help(&frames, 9000);
+    // The frame from the future leaves a gap up to the end of its round, and the darkness one from the frame before it.
+    assert_eq!((gaps(&made), packets(&made.strays)), (vec![1, 2, 5, 7, 8], 1));
+}
+
+#[test]
+fn erspan_frames_that_overtake_each_other_or_are_lost() {
+    let mut frames = generate("demo,taps=1,pps=8k,established=300,duration=4s");
+    for (frame, number) in frames.iter_mut().zip(0u32..) {
+        frame.wrap(
+            2,
+            47,
+            [[0x10, 0, 0x88, 0xbe], number.to_be_bytes(), [0x10, 0, 0, 1], [0; 4]].as_flattened(),
+        );
+    }
+    // These pairs lie across the ends of pieces.
+    for at in (PIECE_FRAMES..frames.len()).step_by(PIECE_FRAMES) {
+        frames[at - 1].time_us = frames[at].time_us;
+        frames.swap(at - 1, at);
+    }
+    frames.remove(frames.partition_point(|frame| frame.time_us % (60 * SECOND) < 5 * SECOND / 2));
+    let made = assert_same_with_help(&frames, 8 * PIECE_FRAMES);
+    assert_eq!((gaps(&made), packets(&made.batches)), (vec![3], frames.len()));
+}

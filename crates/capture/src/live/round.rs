@@ -1,0 +1,83 @@
+//! What one poll of an interface gives.
+
+use std::num::NonZeroU16;
+use std::ops::Range;
+use std::sync::Arc;
+
+use crosstap_packet::Frame;
+
+use super::ring::Mapping;
+
+const PREFETCH_FRAMES: usize = 12;
+
+/// What an interface has to tell since the last round. Take its gap first, then its frames, then its watermark.
+pub struct Round {
+    /// Frames may be missing between the last round's watermark, less the interface's `counter_delay_us`, and this time.
+    pub gap_until_us: Option<u64>,
+    /// Frames that the card, its driver or the rings lost.
+    pub dropped: u64,
+    /// False while the interface is disabled or has no carrier. That time is a gap too.
+    pub is_up: bool,
+    /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
+    pub has_lro: bool,
+    /// No later round has an earlier frame.
+    pub watermark_us: u64,
+    pub(super) frames: Arc<Frames>,
+}
+
+/// Frames in time order. The interface keeps their blocks from the kernel for as long as a round shares this value.
+pub(super) struct Frames {
+    pub list: Vec<Waiting>,
+    pub rings: Vec<Arc<Mapping>>,
+    pub link_type: u16,
+}
+
+/// A frame in a ring. All but its bytes is here, so a thread that leaves the parsing to others need not touch the ring.
+#[derive(Clone, Copy)]
+pub(super) struct Waiting {
+    pub time_ns: u64,
+    pub offset: u32,
+    pub wire_len: u32,
+    pub len: u16,
+    pub segment_len: Option<NonZeroU16>,
+    pub ring: u8,
+    pub restamped: bool,
+}
+
+/// A frame, and whether its time is a stand-in. One that offload has merged comes with the length to
+/// [`split`](crosstap_packet::Packet::split) it by.
+type Captured<'a> = (Frame<'a>, bool, Option<NonZeroU16>);
+
+impl Round {
+    pub fn frame_count(&self) -> usize {
+        self.frames.list.len()
+    }
+
+    /// The frames in time order.
+    #[inline]
+    pub fn frames(&self) -> impl ExactSizeIterator<Item = Captured<'_>> {
+        self.some_frames(0..self.frame_count(), true)
+    }
+
+    /// Those at these places. If `will_read`, their bytes are fetched from memory ahead of their turn.
+    #[inline]
+    pub fn some_frames(
+        &self,
+        places: Range<usize>,
+        will_read: bool,
+    ) -> impl ExactSizeIterator<Item = Captured<'_>> {
+        let (list, rings, link_type) =
+            (&self.frames.list[places], &self.frames.rings[..], self.frames.link_type);
+        let mut later = list.get(PREFETCH_FRAMES..).filter(|_| will_read).unwrap_or_default().iter();
+        list.iter().map(move |waiting| {
+            if let Some(later) = later.next() {
+                rings[usize::from(later.ring)].prefetch(later.offset);
+            }
+            // SAFETY: the ring has found the frame, and its block is held while this round exists.
+            let data = unsafe { rings[usize::from(waiting.ring)].bytes(waiting.offset, waiting.len.into()) };
+            let frame =
+                Frame { time_us: waiting.time_ns / 1000, link_type, wire_len: waiting.wire_len, data };
+            (frame, waiting.restamped, waiting.segment_len)
+        })
+    }
+}
