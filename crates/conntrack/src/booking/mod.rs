@@ -37,17 +37,7 @@ const SHOWS_WITHIN_US: u64 = SECOND;
 impl<const N: usize, S: Tracked> Entry<N, S> {
     /// The baseline of an entry that is booked up to date.
     pub fn as_baseline(&self, rules: &Rules) -> Baseline {
-        self.baseline_at(&self.record(rules))
-    }
-
-    fn baseline_at(&self, record: &Record) -> Baseline {
-        let is_followed = matches!(self.reasons.counted(), Counted::AsAttempt(_));
-        let attempt = is_followed.then(|| count::outcome(&self.conn, record)).flatten();
-        Baseline::of(
-            record,
-            self.conn.rtt_samples(),
-            attempt.filter(|attempt| count::is_followed(attempt.handshake, attempt.path, true)),
-        )
+        booked_up_to(&self.conn, self.reasons.counted(), &self.record(rules))
     }
 
     /// What it has booked, if anything. `record` is its own.
@@ -55,9 +45,21 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
     fn booked(&self, record: &Record, arena: &Arena) -> Option<Baseline> {
         match self.conn.baseline() {
             Some(place) => Baseline::decode(arena.get(place)?),
-            None => (self.reasons.counted() != Counted::No).then(|| self.baseline_at(record)),
+            None => (self.reasons.counted() != Counted::No)
+                .then(|| booked_up_to(&self.conn, self.reasons.counted(), record)),
         }
     }
+}
+
+/// The baseline of a connection that has booked all of its own `record`.
+pub(crate) fn booked_up_to(conn: &impl Tracked, counted: Counted, record: &Record) -> Baseline {
+    let is_followed = matches!(counted, Counted::AsAttempt(_));
+    let attempt = is_followed.then(|| count::outcome(conn, record)).flatten();
+    Baseline::of(
+        record,
+        conn.rtt_samples(),
+        attempt.filter(|attempt| count::is_followed(attempt.handshake, attempt.path, true)),
+    )
 }
 
 /// The circumstances of a booking.
@@ -169,7 +171,8 @@ impl<'a> Bookkeeper<'a> {
         }
         entry.reasons.set_counted(counted);
         // Only its baseline says that an entry which is not counted has booked traffic.
-        let kept = (counted == Counted::No).then(|| self.store_baseline(&entry.baseline_at(&record), now_us));
+        let kept = (counted == Counted::No)
+            .then(|| self.store_baseline(&booked_up_to(&entry.conn, counted, &record), now_us));
         entry.conn.set_baseline(kept);
     }
 

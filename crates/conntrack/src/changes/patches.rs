@@ -9,14 +9,14 @@
 //!
 //! | part | content |
 //! |---|---|
-//! | serial | in three bytes, how far it lies before the first of the patch's own delta |
+//! | head | in two or three bytes, two flags, and how far the serial lies before the first of the patch's own delta |
 //! | length | of the rest |
 //! | state | its change |
-//! | reasons and baseline | if either has changed |
+//! | reasons and baseline | if either has changed, unless the baseline is implied |
 
 use std::num::NonZeroU32;
 
-use crosstap_tcp::FlatState;
+use crosstap_tcp::{Code, FlatState};
 
 use crate::bytes::{put, put_with_length, take, take_with_length};
 use crate::schedule::timeline::Timeline;
@@ -24,7 +24,13 @@ use crate::table::arena::{Arena, Place};
 use crate::table::entry::{EarlyReasons, Full};
 use crate::table::paged::Table;
 
-const DISTANCE_BYTES: usize = 3;
+const HEAD_BYTES: usize = 3;
+/// Without this flag, the head's last byte is zero and left out.
+const IS_LONG: u32 = 1;
+/// The connection has got the baseline that its state before the patch gives.
+const IMPLIES_BASELINE: u32 = 2;
+const FLAG_BITS: u32 = 2;
+const DISTANCE_BITS: u32 = u8::BITS * HEAD_BYTES as u32 - FLAG_BITS;
 /// With more steps between two deltas, a patch for each costs more than one whole entry.
 const MOST_STEPS: u32 = 2;
 
@@ -44,6 +50,8 @@ pub(crate) struct Patches {
     log: Vec<u8>,
     /// What they took in the last delta that had any.
     expected_bytes: usize,
+    /// The latest baseline that follows from a stored state.
+    implied_baseline: Option<Place>,
     /// Working memory. While a delta is written, `before` is what its entries are measured from.
     pub before: FlatState,
     pub after: FlatState,
@@ -87,11 +95,17 @@ impl Patches {
         // An older whole entry is no older than the last packet, unless an earlier patch has passed this test.
         let is_kept = distance <= next_serial.wrapping_sub(round_serial)
             || time.deadline_us(conn.connection.last_seen_us()) >= until_us;
-        (is_kept && distance >> (8 * DISTANCE_BYTES) == 0 && !table.is_changed(slot)).then(|| {
+        (is_kept && distance >> DISTANCE_BITS == 0 && !table.is_changed(slot)).then(|| {
+            self.implied_baseline = None;
             conn.connection.flatten(&mut self.before);
             let (reasons, exposed_since_us, baseline) = (entry.reasons, conn.exposed_since_us, conn.baseline);
             Unpatched { slot, serial, reasons, exposed_since_us, baseline }
         })
+    }
+
+    /// Says that the baseline at `place` was made of a connection exactly as it is stored, so a restore can make it too.
+    pub fn note_implied_baseline(&mut self, place: Place) {
+        self.implied_baseline = Some(place);
     }
 
     /// Writes the patch, unless the connection has left its slot.
@@ -103,15 +117,20 @@ impl Patches {
             return;
         }
         let distance = self.distance(old.serial);
+        let implied = self.implied_baseline.take().filter(|_| entry.reasons == old.reasons);
+        let implies_baseline = implied.is_some() && implied == conn.baseline;
         let Patches { log, expected_bytes, before, after, .. } = self;
         if log.is_empty() {
             log.reserve_exact(*expected_bytes + *expected_bytes / 8);
         }
         conn.connection.flatten(after);
-        log.extend_from_slice(&distance.to_le_bytes()[..DISTANCE_BYTES]);
+        let head = distance << FLAG_BITS | (u32::from(implies_baseline) * IMPLIES_BASELINE);
+        let is_long = head > u16::MAX.into();
+        log.extend_from_slice(&(head | (u32::from(is_long) * IS_LONG)).to_le_bytes()[..HEAD_BYTES]);
+        log.truncate(log.len() - usize::from(!is_long));
         put_with_length(log, |out| {
-            after.put_change(before, out);
-            if (entry.reasons, conn.baseline) != (old.reasons, old.baseline) {
+            after.put_change(before, Code::PATCH, out);
+            if !implies_baseline && (entry.reasons, conn.baseline) != (old.reasons, old.baseline) {
                 out.push(entry.reasons.0);
                 out.extend_from_slice(
                     conn.baseline.and_then(|place| baselines.get(place)).unwrap_or_default(),
@@ -177,6 +196,7 @@ impl Patches {
 /// What [`Patches::put`] wrote.
 #[derive(Clone, Copy)]
 pub(crate) struct StoredPatches<'a> {
+    version: u8,
     until_us: u64,
     round_serial: u32,
     first_serial: u32,
@@ -184,10 +204,11 @@ pub(crate) struct StoredPatches<'a> {
 }
 
 impl<'a> StoredPatches<'a> {
-    pub fn take(input: &mut &'a [u8]) -> Option<Self> {
+    pub fn take(input: &mut &'a [u8], version: u8) -> Option<Self> {
         let [until_us, round_serial, first_serial, len] = take(input)?;
         let log = input.split_off(..usize::try_from(len).ok()?)?;
         Some(StoredPatches {
+            version,
             until_us,
             round_serial: round_serial.try_into().ok()?,
             first_serial: first_serial.try_into().ok()?,
@@ -206,8 +227,28 @@ impl<'a> StoredPatches<'a> {
     }
 }
 
-/// A serial, and the rest of a patch.
-pub type Patch<'a> = (u32, &'a [u8]);
+#[derive(Clone, Copy)]
+pub(crate) struct Patch<'a> {
+    serial: u32,
+    pub implies_baseline: bool,
+    /// All after its length.
+    pub body: &'a [u8],
+}
+
+impl<'a> Patch<'a> {
+    /// `first_serial` and `version` are those of its delta.
+    fn take(log: &mut &'a [u8], first_serial: u32, version: u8) -> Option<Self> {
+        // In version 3, the head is always long and has no flags.
+        let has_flags = version > 3;
+        let len = HEAD_BYTES - usize::from(has_flags && u32::from(*log.first()?) & IS_LONG == 0);
+        let head = log.split_off(..len)?.iter().rev().fold(0, |head, &byte| head << 8 | u32::from(byte));
+        Some(Patch {
+            serial: first_serial.wrapping_sub(if has_flags { head >> FLAG_BITS } else { head }),
+            implies_baseline: has_flags && head & IMPLIES_BASELINE != 0,
+            body: take_with_length(log)?,
+        })
+    }
+}
 
 /// The patches that a restore needs: by serial, and then oldest first.
 pub(crate) struct SortedPatches<'a>(Vec<Patch<'a>>);
@@ -217,24 +258,19 @@ impl<'a> SortedPatches<'a> {
     pub fn of(deltas: &[StoredPatches<'a>]) -> Option<Self> {
         let until_us = deltas.last().map(|newest| newest.until_us);
         let mut all = Vec::new();
-        for &StoredPatches { first_serial, mut log, .. } in
+        for &StoredPatches { version, first_serial, mut log, .. } in
             deltas.iter().filter(|of| Some(of.until_us) == until_us)
         {
             while !log.is_empty() {
-                let mut distance = [0; 4];
-                distance[..DISTANCE_BYTES].copy_from_slice(log.split_off(..DISTANCE_BYTES)?);
-                all.push((
-                    first_serial.wrapping_sub(u32::from_le_bytes(distance)),
-                    take_with_length(&mut log)?,
-                ));
+                all.push(Patch::take(&mut log, first_serial, version)?);
             }
         }
-        all.sort_by_key(|&(serial, _)| serial);
+        all.sort_by_key(|patch| patch.serial);
         Some(SortedPatches(all))
     }
 
     pub fn of_entry(&self, serial: NonZeroU32) -> &[Patch<'a>] {
-        let rest = &self.0[self.0.partition_point(|&(other, _)| other < serial.get())..];
-        &rest[..rest.iter().take_while(|&&(other, _)| other == serial.get()).count()]
+        let rest = &self.0[self.0.partition_point(|other| other.serial < serial.get())..];
+        &rest[..rest.iter().take_while(|other| other.serial == serial.get()).count()]
     }
 }

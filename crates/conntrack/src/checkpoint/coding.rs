@@ -2,14 +2,14 @@
 
 use std::num::NonZeroU32;
 
-use crosstap_tcp::{Connection, FIRST_FLAT_VERSION, FlatState, HalfOpen, STATE_VERSION};
+use crosstap_tcp::{Code, Connection, FIRST_FLAT_VERSION, FlatState, HalfOpen, Rules, STATE_VERSION};
 
-use crate::booking::Baseline;
+use crate::booking::{Baseline, booked_up_to};
 use crate::bytes::{put, put_with_length, take, take_with_length};
 use crate::changes::patches::{Patch, Patches};
 use crate::table::Stored;
 use crate::table::arena::Arena;
-use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS};
+use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, flow_key};
 
 /// An entry starts with its sibling id and these flags, which announce optional fields in its body.
 const HAS_REASONS: u8 = 0x40;
@@ -23,24 +23,27 @@ pub(super) trait Coded: Stored {
 
     /// Writes it whole.
     fn encode(&mut self, patches: &mut Patches, out: &mut Vec<u8>);
-    /// Leaves the newest baseline in `input`, and the newest `reasons`.
-    fn decode<'a>(
-        input: &mut &'a [u8],
+    /// Reads the rest of an entry's `body`. Leaves the newest `reasons`, and the newest baseline in `source`.
+    fn decode(
+        body: &[u8],
         reasons: &mut EarlyReasons,
         exposed_since_us: Option<u64>,
-        source: Source<'a, '_>,
+        source: &mut Source,
     ) -> Option<Self>;
 }
 
 /// What it takes to decode an entry, beside its own bytes.
-pub(super) struct Source<'a, 'b> {
+pub(super) struct Source<'a> {
+    pub key: &'a [u8],
+    pub rules: &'a Rules,
     pub version: u8,
     /// That of its delta.
     pub horizon_us: u64,
     pub serial: Option<NonZeroU32>,
-    pub patches: &'b [Patch<'a>],
+    pub patches: &'a [Patch<'a>],
     /// Working memory.
-    pub flat: &'b mut FlatState,
+    pub flat: &'a mut FlatState,
+    pub baseline: &'a mut Vec<u8>,
 }
 
 impl Coded for Compact {
@@ -53,43 +56,56 @@ impl Coded for Compact {
     }
 
     fn decode(
-        input: &mut &[u8],
+        mut body: &[u8],
         _: &mut EarlyReasons,
         exposed_since_us: Option<u64>,
-        source: Source,
+        source: &mut Source,
     ) -> Option<Compact> {
-        HalfOpen::decode(input, source.version).filter(|_| exposed_since_us.is_none()).map(Compact)
+        HalfOpen::decode(&mut body, source.version)
+            .filter(|_| exposed_since_us.is_none() && body.is_empty())
+            .map(Compact)
     }
 }
 
 impl Coded for Full {
     /// With a margin: a delta that outgrows its estimate is copied into twice the room.
-    const TYPICAL_BYTES: usize = 160;
+    const TYPICAL_BYTES: usize = 128;
     const IS_NUMBERED: bool = true;
 
     #[inline]
     fn encode(&mut self, patches: &mut Patches, out: &mut Vec<u8>) {
         self.serial = patches.take_serial();
         self.connection.flatten(&mut patches.after);
-        patches.after.put_change(&patches.before, out);
+        patches.after.put_change(&patches.before, Code::WHOLE, out);
     }
 
-    fn decode<'a>(
-        input: &mut &'a [u8],
+    fn decode(
+        mut body: &[u8],
         reasons: &mut EarlyReasons,
         exposed_since_us: Option<u64>,
-        source: Source<'a, '_>,
+        source: &mut Source,
     ) -> Option<Full> {
-        let Source { version, horizon_us, serial, patches, flat } = source;
+        let Source { key, rules, version, horizon_us, serial, patches, ref mut flat, ref mut baseline } =
+            *source;
         let connection = if version < FIRST_FLAT_VERSION {
-            Connection::decode(input, version)?
+            let connection = Connection::decode(&mut body, version)?;
+            body.clone_into(baseline);
+            connection
         } else {
             flat.set_typical(horizon_us);
-            flat.apply(input)?;
-            for &(_, mut patch) in patches {
-                flat.apply(&mut patch)?;
-                if let [newer, baseline @ ..] = patch {
-                    (*reasons, *input) = (EarlyReasons(*newer), baseline);
+            flat.apply(&mut body, Code::WHOLE, version)?;
+            body.clone_into(baseline);
+            for &Patch { implies_baseline, mut body, .. } in patches {
+                if implies_baseline {
+                    let conn = Full::new(Connection::unflatten(flat, version)?);
+                    let record = conn.record(&flow_key(key), rules);
+                    booked_up_to(&conn, reasons.counted(), &record)
+                        .encode(|bytes| bytes.clone_into(baseline));
+                }
+                flat.apply(&mut body, Code::PATCH, version)?;
+                if let [newer, rest @ ..] = body {
+                    *reasons = EarlyReasons(*newer);
+                    rest.clone_into(baseline);
                 }
             }
             Connection::unflatten(flat, version)?
@@ -149,15 +165,16 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
         self.head % MAX_SIBLINGS as u8
     }
 
-    /// The entry, and its coded baseline, which is empty if it has none.
-    pub fn decode<S: Coded>(&self, source: Source<'a, '_>) -> Option<(Entry<N, S>, &'a [u8])> {
+    /// Leaves the entry's coded baseline in `source`. That is empty if it has none.
+    pub fn decode<S: Coded>(&self, source: &mut Source) -> Option<Entry<N, S>> {
         let body = &mut { self.body };
         let mut reasons =
             EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
         let exposed_since_us = if self.head & HAS_EXPOSURE != 0 { Some(take::<1>(body)?[0]) } else { None };
+        source.baseline.clear();
         let conn = S::decode(body, &mut reasons, exposed_since_us, source)?;
         let entry = Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn };
-        (body.is_empty() || Baseline::decode(body).is_some()).then_some((entry, *body))
+        (source.baseline.is_empty() || Baseline::decode(source.baseline).is_some()).then_some(entry)
     }
 }
 

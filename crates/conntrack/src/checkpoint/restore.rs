@@ -126,7 +126,8 @@ impl Header<'_> {
         };
         let [horizon_us, clock_us, evicted, compact_us, full_us] =
             take(&mut input).ok_or(RestoreError::Damaged)?;
-        let patches = (version >= 3).then(|| StoredPatches::take(&mut input).ok_or(RestoreError::Damaged));
+        let patches =
+            (version >= 3).then(|| StoredPatches::take(&mut input, version).ok_or(RestoreError::Damaged));
         Ok(Header {
             version,
             state_version,
@@ -202,7 +203,7 @@ impl<const N: usize> Store<N> {
         /// Entries whose look-ups overlap.
         const BATCH: u64 = 32;
         let [mut left] = take(input)?;
-        let mut batch = Vec::new();
+        let (mut batch, baseline) = (Vec::new(), &mut Vec::new());
         while left > 0 {
             for _ in 0..left.min(BATCH) {
                 let coded = CodedEntry::<N>::take(input)?;
@@ -221,7 +222,10 @@ impl<const N: usize> Store<N> {
                 }
                 let patches = serial.map_or(&[][..], |serial| entries.patches.of_entry(serial));
                 let (version, flat) = (entries.header.state_version, &mut state.patches.after);
-                let (mut entry, baseline) = coded.decode::<S>(Source {
+                let mut entry = coded.decode::<S>(&mut Source {
+                    key: &coded.key,
+                    rules: state.time.rules(),
+                    baseline,
                     version,
                     horizon_us: entries.header.horizon_us,
                     serial,

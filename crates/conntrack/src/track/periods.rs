@@ -93,6 +93,9 @@ impl<const N: usize> Store<N> {
     #[inline(never)]
     fn add_baseline(&mut self, slot: u32, state: &mut TrackerState, out: Emit) {
         let place = state.bookkeeper(out).keep_baseline(self.tables.full.get(slot));
+        if !self.tables.full.is_changed(slot) {
+            state.patches.note_implied_baseline(place);
+        }
         self.tables.full.update_same_rank(slot, |conn| conn.baseline = Some(place));
     }
 }

@@ -90,28 +90,6 @@ fn a_busy_connection_is_stored_whole_once_a_round_and_shards_take_turns() {
     assert!(whole_in_step.iter().all(|shards| (1..=3).contains(shards)), "{whole_in_step:?}");
 }
 
-/// A patch is read in the version of its whole entry.
-#[test]
-fn a_connection_that_an_earlier_release_stored_takes_no_patch() {
-    let mut ends = Endpoints::new(0, 0);
-    let mut packets = Vec::from(ends.establish(START_US, MS));
-    packets.extend((1..10).map(|second| ends.data(START_US + second * SECOND)));
-    let sightings = at_one_tap(packets);
-    let mut shard = Shard::with_rules(DEFAULTS);
-    let mut patch_bytes = Vec::new();
-    for (at, (step, sightings)) in steps(&sightings, 2 * SECOND).enumerate() {
-        shard.analyse(step.clone(), sightings);
-        shard.commit(step.end);
-        // The length of the patches follows the versions, the header and three numbers.
-        patch_bytes.push(shard.deltas.back().unwrap().1[2 + 8 * 8]);
-        if at == 2 {
-            shard.deltas.iter_mut().for_each(|(_, delta)| delta[1] = 3);
-        }
-        shard.fail_over();
-    }
-    assert!(matches!(patch_bytes[..], [_, _, 1..=255, 0, 1..=255]), "{patch_bytes:?}");
-}
-
 /// A patch must not outlast the delta that holds its connection whole. Silences are of every length up to the idle
 /// timeout, which also falls.
 #[test]

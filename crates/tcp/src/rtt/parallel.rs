@@ -98,8 +98,9 @@ impl FullState {
         before: PriorState,
         rules: &Rules,
     ) {
-        let mut parallel_rtt =
-            self.take_parallel_rtt().unwrap_or_else(|| self.start_parallel_rtt(segment.sender, before));
+        let mut parallel_rtt = self
+            .take_parallel_rtt()
+            .unwrap_or_else(|| Box::new(self.start_parallel_rtt(segment.sender, before)));
         parallel_rtt.observe(tap, segment, observed, before, rules);
         let is_parallel = self.halves.iter().any(HalfConnection::has_parallel_taps);
         let is_series =
@@ -141,7 +142,7 @@ impl FullState {
         }
     }
 
-    fn take_parallel_rtt(&mut self) -> Option<ParallelRtt> {
+    fn take_parallel_rtt(&mut self) -> Option<Box<ParallelRtt>> {
         self.halves.iter_mut().find_map(|sender| sender.vantages.as_mut()?.take_parallel_rtt())
     }
 

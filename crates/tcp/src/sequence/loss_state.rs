@@ -7,7 +7,7 @@
 use crosstap_packet::Segment;
 
 use super::counters::SequenceCounters;
-use super::dsack::{PackedRuns, Unmatched};
+use super::dsack::{PackedRuns, Run, Runs, Unmatched};
 use super::holes::{CaptureLoss, Holes};
 use crate::stored::flat::FlatReader;
 use crate::stored::{Reader, Stored, stored_struct};
@@ -75,10 +75,10 @@ impl LossState {
     }
 
     #[inline]
-    fn of((counts, retransmitted_bytes, repeated_bytes): Small, runs: Option<PackedRuns>) -> LossState {
-        match runs {
-            None => LossState::Inline { counts, retransmitted_bytes, repeated_bytes },
-            Some(runs) => LossState::Resent {
+    fn of((counts, retransmitted_bytes, repeated_bytes): Small, runs: PackedRuns) -> LossState {
+        match runs.is_empty() {
+            true => LossState::Inline { counts, retransmitted_bytes, repeated_bytes },
+            false => LossState::Resent {
                 counts,
                 rest: Box::new(Resent { retransmitted_bytes, repeated_bytes, runs }),
             },
@@ -118,7 +118,7 @@ impl LossState {
             (Some(small), LossState::Resent { counts, rest }) => {
                 (*counts, rest.retransmitted_bytes, rest.repeated_bytes) = small;
             }
-            (Some(small), inline) => *inline = LossState::of(small, None),
+            (Some(small), inline) => *inline = LossState::of(small, PackedRuns::default()),
             (None, state) => state.edit(|boxed| boxed.counters = counters),
         }
     }
@@ -166,40 +166,75 @@ impl LossState {
         self.edit(|boxed| edit(&mut boxed.holes, &mut boxed.capture_loss))
     }
 
-    pub(super) fn edit_unmatched<T>(&mut self, edit: impl FnOnce(&mut Unmatched) -> T) -> T {
-        self.edit(|boxed| edit(&mut boxed.unmatched))
-    }
-
-    fn edit<T>(&mut self, edit: impl FnOnce(&mut Boxed) -> T) -> T {
-        let counters = self.counters();
-        let mut boxed = match std::mem::take(self) {
-            LossState::Inline { .. } => Box::new(Boxed { counters, ..Boxed::default() }),
-            LossState::Resent { rest, .. } => {
-                Box::new(Boxed { counters, unmatched: rest.runs.unpack(), ..Boxed::default() })
-            }
-            LossState::Boxed(boxed) => boxed,
-        };
-        let result = edit(&mut boxed);
-        if boxed.holes.is_idle() {
-            boxed.holes = Holes::default();
-        }
-        if boxed.unmatched.is_empty() {
-            boxed.unmatched = Unmatched::default();
-        }
-        *self = boxed.shrunk().unwrap_or(LossState::Boxed(boxed));
+    #[inline]
+    pub(super) fn edit_unmatched<T>(&mut self, edit: impl FnOnce(&mut Runs) -> T) -> T {
+        let mut unmatched = self.take_unmatched();
+        let result = unmatched.edit(edit);
+        self.set_unmatched(unmatched);
         result
     }
-}
 
-impl Boxed {
-    /// The same state in less room, if it fits.
-    fn shrunk(&self) -> Option<LossState> {
-        if !self.holes.is_idle() || self.capture_loss != CaptureLoss::default() {
-            return None;
+    /// A short cut to add a retransmission that no report can match. False if it does not apply.
+    pub(super) fn try_append(&mut self, run: Run) -> bool {
+        match self {
+            LossState::Inline { .. } => false,
+            LossState::Resent { rest, .. } => rest.runs.try_append(run),
+            LossState::Boxed(boxed) => match &mut boxed.unmatched {
+                Unmatched::Few(runs) => runs.try_append(run),
+                Unmatched::Many(_) => false,
+            },
         }
-        let small = small(&self.counters)?;
-        let runs = if self.unmatched.is_empty() { None } else { Some(self.unmatched.pack()?) };
-        Some(LossState::of(small, runs))
+    }
+
+    #[inline]
+    fn take_unmatched(&mut self) -> Unmatched {
+        match self {
+            LossState::Inline { .. } => Unmatched::default(),
+            LossState::Resent { rest, .. } => Unmatched::Few(std::mem::take(&mut rest.runs)),
+            LossState::Boxed(boxed) => std::mem::take(&mut boxed.unmatched),
+        }
+    }
+
+    /// The commonest changes need no full box.
+    fn set_unmatched(&mut self, unmatched: Unmatched) {
+        match (self.small().ok(), self, unmatched) {
+            (_, LossState::Resent { rest, .. }, Unmatched::Few(runs)) if !runs.is_empty() => rest.runs = runs,
+            (Some(small), state, Unmatched::Few(runs)) => *state = LossState::of(small, runs),
+            (_, state, unmatched) => state.edit(|boxed| boxed.unmatched = unmatched),
+        }
+    }
+
+    #[inline]
+    fn edit<T>(&mut self, edit: impl FnOnce(&mut Boxed) -> T) -> T {
+        let mut boxed = self.take_boxed();
+        let result = edit(&mut boxed);
+        *self = LossState::smallest(boxed);
+        result
+    }
+
+    fn take_boxed(&mut self) -> Box<Boxed> {
+        match std::mem::take(self) {
+            LossState::Boxed(boxed) => boxed,
+            mut small => Box::new(Boxed {
+                counters: small.counters(),
+                unmatched: small.take_unmatched(),
+                ..Boxed::default()
+            }),
+        }
+    }
+
+    /// The same state in the least room.
+    fn smallest(mut boxed: Box<Boxed>) -> LossState {
+        if !boxed.holes.is_idle() {
+            return LossState::Boxed(boxed);
+        }
+        boxed.holes = Holes::default();
+        match (small(&boxed.counters), &mut boxed.unmatched) {
+            (Some(small), Unmatched::Few(runs)) if boxed.capture_loss == CaptureLoss::default() => {
+                LossState::of(small, std::mem::take(runs))
+            }
+            _ => LossState::Boxed(boxed),
+        }
     }
 }
 
@@ -273,7 +308,7 @@ impl LossState {
         let ([a, b, d, c], [f, g, e, _]) = (counts.to_le_bytes(), rare_counts.to_le_bytes());
         let retransmitted_bytes = refilled_bytes.wrapping_add(repeated_bytes);
         let small = ([a, b, c, d, e, f, g], retransmitted_bytes, repeated_bytes);
-        let unboxed = LossState::of(small, input.rare_if(rare_counts & HAS_RUNS != 0)?);
+        let unboxed = LossState::of(small, input.rare_if(rare_counts & HAS_RUNS != 0)?.unwrap_or_default());
         Some(input.rare_if(rare_counts & IS_BOXED != 0)?.map_or(unboxed, LossState::Boxed))
     }
 

@@ -19,7 +19,7 @@ use crate::sequence::{LossLanes, Mss, Stream};
 const KIND: (usize, usize) = (5, 7);
 const USUAL_KIND: u32 = 1;
 const IS_RESUMED: u32 = 1 << 2;
-/// Beside an IP ID less the sightings, which stays the same if the sender counts its packets.
+/// Beside an IP ID less the packets, which stays the same if the sender counts its packets.
 const HAS_IP_ID: u32 = 1 << 16;
 /// A SYN and a FIN take a sequence number each, and carry no bytes.
 const MOST_PHANTOM_BYTES: u32 = 2;
@@ -68,8 +68,8 @@ impl FullState {
             low_fixed,
             high_fixed,
         ]);
-        for sender in &self.halves {
-            sender.vantages.iter().for_each(|vantages| vantages.flatten(sender, flat));
+        if low.vantages.is_some() | high.vantages.is_some() {
+            Vantages::flatten_both(&self.halves, flat);
         }
         self.resumed.iter().for_each(|resumed| resumed.put_before(self.first_us, &mut flat.rare));
     }
@@ -89,9 +89,11 @@ impl FullState {
         let streams = [stream_of(&groups[0], input)?, stream_of(&groups[1], input)?];
         let ends = streams.each_ref().map(|stream| (stream.start, stream.next));
         let ([low, high], now_us) = (streams, ShortTime::of(last_us));
+        // Version 3 has each direction's group of copies just before its vantages.
+        let copies = [0; 2].map(|_| (input.rare.version > 3).then(|| input.group()));
         let halves = [
-            HalfConnection::unflatten(groups[0], now_us, low, ends[1], input)?,
-            HalfConnection::unflatten(groups[1], now_us, high, ends[0], input)?,
+            HalfConnection::unflatten(groups[0], now_us, low, ends[1], copies[0], input)?,
+            HalfConnection::unflatten(groups[1], now_us, high, ends[0], copies[1], input)?,
         ];
         let resumed = match kind & IS_RESUMED {
             0 => None,
@@ -104,18 +106,16 @@ impl FullState {
 impl HalfConnection {
     #[inline(always)]
     fn groups(&self, now_us: ShortTime, peer: &Stream, rare: &mut Vec<u8>) -> [Group; 3] {
-        let (sightings, sightings_high) = split(self.sightings);
-        let (bytes, bytes_high) = split(self.sighted_bytes);
-        let (now_us, peer_start, peer_next) = bases(sightings, now_us, (peer.start, peer.next));
+        let (copies, copied_bytes) =
+            self.vantages.as_ref().map_or((0, 0), |all| (all.copies, all.copied_bytes));
+        let (packets, packets_high) = split(self.sightings.wrapping_sub(copies));
+        let (bytes, bytes_high) = split(self.sighted_bytes.wrapping_sub(copied_bytes));
+        let (now_us, peer_start, peer_next) = bases(packets, now_us, (peer.start, peer.next));
         let LossLanes([counts, refilled, repeated, rare_counts]) = self.stream.loss_lanes(rare);
         let length = self.stream.next - self.stream.start;
-        // Most of a direction's bytes are new, unless it has vantages.
-        let unexplained = match self.vantages {
-            None => most_length(bytes, repeated).wrapping_sub(length),
-            Some(_) => length,
-        };
+        let unexplained = most_length(bytes, repeated).wrapping_sub(length);
         let [ip_id, hash] = self.fingerprint.lanes();
-        let ip_id = select(ip_id != 0, ip_id.wrapping_sub(sightings) | HAS_IP_ID, 0) % (2 * HAS_IP_ID);
+        let ip_id = select(ip_id != 0, ip_id.wrapping_sub(packets) | HAS_IP_ID, 0) % (2 * HAS_IP_ID);
         let ts_val = self.ts_val.0.wrapping_sub(ticks(self.seen, self.last_us));
         let [awaits, awaited, age] = self.sample.lanes(self.stream.next, self.ts_val, self.last_us);
         let (silence, ack) =
@@ -124,12 +124,12 @@ impl HalfConnection {
         let (tap, ttl, mss) = (self.tap.into(), self.ttl.into(), u32::from(self.traits.mss().0));
         let mss = mss << 1 | u32::from(self.vantages.is_some());
         [
-            [sightings, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()],
+            [packets, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()],
             [counts, repeated, refilled, unexplained, rare_counts, awaits, awaited, age],
             [
                 self.stream.start.0,
                 self.traits.habits_lane(),
-                sightings_high,
+                packets_high,
                 bytes_high,
                 tap,
                 ttl,
@@ -140,21 +140,22 @@ impl HalfConnection {
     }
 
     fn unflatten(
-        [packets, loss, fixed]: [Group; 3],
+        [busy, loss, fixed]: [Group; 3],
         now_us: ShortTime,
         stream: Stream,
         peer: (SeqNumber, SeqNumber),
+        copies: Option<Group>,
         input: &mut FlatReader,
     ) -> Option<HalfConnection> {
-        let [sightings, bytes, ts_val, ip_id, hash, silence, ack, seen] = packets;
+        let [packets, bytes, ts_val, ip_id, hash, silence, ack, seen] = busy;
         let [.., awaits, awaited, age] = loss;
-        let [_, habits, sightings_high, bytes_high, tap, ttl, mss, first_ack] = fixed;
-        let (now_us, peer_start, peer_next) = bases(sightings, now_us, peer);
+        let [_, habits, packets_high, bytes_high, tap, ttl, mss, first_ack] = fixed;
+        let (now_us, peer_start, peer_next) = bases(packets, now_us, peer);
         let (seen, last_us) = (SeenFlags::from_bits(seen)?, now_us - unzigzag(silence).cast_unsigned());
         let ts_val = Timestamp(ts_val.wrapping_add(ticks(seen, last_us)));
-        let ip_id = select(ip_id != 0, ip_id.wrapping_add(sightings), 0);
+        let ip_id = select(ip_id != 0, ip_id.wrapping_add(packets), 0);
         let mut sender = HalfConnection {
-            sightings: join(sightings, sightings_high),
+            sightings: join(packets, packets_high),
             sighted_bytes: join(bytes, bytes_high),
             sample: RttSample::from_lanes([awaits, awaited, age], stream.next, ts_val, last_us)?,
             stream,
@@ -170,7 +171,8 @@ impl HalfConnection {
             vantages: None,
         };
         if mss & 1 != 0 {
-            sender.vantages = Some(Box::new(Vantages::unflatten(&sender, input)?));
+            let copies = copies.unwrap_or_else(|| input.group());
+            sender.vantages = Some(Box::new(Vantages::unflatten(copies, &mut sender, input)?));
         }
         Some(sender)
     }
@@ -179,8 +181,9 @@ impl HalfConnection {
 fn stream_of(&[packets, loss, fixed]: &[Group; 3], input: &mut FlatReader) -> Option<Stream> {
     let ([_, bytes, ..], [start, .., mss, _]) = (packets, fixed);
     let [counts, repeated, refilled, unexplained, rare_counts, ..] = loss;
-    let length =
-        if mss & 1 == 0 { most_length(bytes, repeated).wrapping_sub(unexplained) } else { unexplained };
+    // In version 3 the bytes include the copies, so with vantages they predict nothing.
+    let is_plain = input.rare.version <= 3 && mss & 1 != 0;
+    let length = if is_plain { unexplained } else { most_length(bytes, repeated).wrapping_sub(unexplained) };
     let loss = LossLanes([counts, refilled, repeated, rare_counts]);
     Stream::from_lanes(SeqNumber(start), SeqNumber(start) + length, loss, input)
 }
@@ -200,9 +203,9 @@ fn most_length(bytes: u32, repeated_bytes: u32) -> u32 {
 /// What a direction's time and acknowledgements are measured from. Those of one that is unseen stay at zero.
 #[inline(always)]
 fn bases(
-    sightings: u32,
+    packets: u32,
     now_us: ShortTime,
     (peer_start, peer_next): (SeqNumber, SeqNumber),
 ) -> (ShortTime, SeqNumber, SeqNumber) {
-    if sightings == 0 { Default::default() } else { (now_us, peer_start, peer_next) }
+    if packets == 0 { Default::default() } else { (now_us, peer_start, peer_next) }
 }

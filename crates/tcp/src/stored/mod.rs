@@ -1,12 +1,17 @@
 //! The stored form of connection state.
 //!
-//! The full state is laid out as numbers (`full_state`), of which only those that changed are written (`flat`).
+//! The full state is laid out as numbers (`full_state`), of which only those that changed are written (`change`).
 //! Its rare parts, and dormant connections, are [`Stored`]: fields in order. Integers take as few bytes as they
 //! need, and are written without a branch per byte: the low bits of the first byte give the length.
 
+mod bits;
+mod change;
+pub mod code;
 pub mod flat;
 mod full_state;
 mod version_2;
+mod version_3;
+mod widths;
 
 use std::collections::VecDeque;
 
@@ -68,9 +73,24 @@ pub fn get_array<const N: usize>(input: &mut Reader) -> Option<[u8; N]> {
 /// A value of up to `7 * n` bits takes `n` bytes, the first of which ends in a one and `n - 1` zeros. Returns them
 /// and `n`, which must be at most 8.
 #[inline(always)]
-fn number_bytes(value: u64) -> ([u8; 8], usize) {
+pub fn number_bytes(value: u64) -> ([u8; 8], usize) {
     let len = (value | 1).ilog2() * 37 / 256 + 1;
     (((value << 1 | 1) << (len - 1)).to_le_bytes(), len as usize)
+}
+
+/// Reads at `at` what [`number_bytes`] gave, and moves `at` past it. `bytes` must be this process's own.
+#[inline(always)]
+pub fn number_in(bytes: &[u8], at: &mut usize) -> u64 {
+    // Near the end, it shifts the last eight bytes instead of looping over the few that are left.
+    let from = bytes.len().saturating_sub(8).min(*at);
+    let word = match bytes[from..].first_chunk() {
+        Some(&word) => u64::from_le_bytes(word),
+        None => bytes.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    let word = word >> (8 * (*at - from));
+    let len = word.trailing_zeros() as usize + 1;
+    *at += len;
+    word << (64 - 8 * len) >> (64 - 7 * len)
 }
 
 /// Makes numbers near zero small, whatever their sign.

@@ -25,7 +25,7 @@ fn a_state_of_0_3_0_is_read_whole_and_goes_on() {
     let mut read = Connection::decode(&mut &*STATE, 3).unwrap();
     let mut written = Vec::new();
     read.encode(&mut written);
-    assert_eq!(written, STATE);
+    assert_eq!(Connection::decode(&mut &written[..], crosstap_tcp::STATE_VERSION).as_ref(), Some(&read));
 
     let merged = client(500.0, "A", 1_400, 5_000, 3_000);
     let report = server(810.0, "A", 5_000, 4_400, 0).sacking(1_400, 4_400, Marks::DSACK);

@@ -1,6 +1,8 @@
 //! The stored form of vantages. A vantage's numbers are close to its direction's, so their differences are
 //! stored.
 
+use crosstap_packet::set_bits;
+
 use super::delay::{Probe, Timing};
 use super::loss_between::LinkLoss;
 use super::series_score::SeriesScore;
@@ -9,66 +11,120 @@ use super::{Extras, Vantage, Vantages};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::sequence::{LossLanes, Stream};
-use crate::stored::flat::{FlatReader, FlatState, Group, join, split};
+use crate::stored::flat::{COMMON_GROUPS, FlatReader, FlatState, Group, join, split};
 use crate::stored::{Reader, Stored, unzigzag, zigzag};
 
+/// The parts that not all vantages have.
+const HAS_DUPLICATES: u8 = 1;
+const HAS_EXTRAS: u8 = 2;
+const HAS_JOINING_PACKET: u8 = 4;
+const HAS_HIGH_HALVES: u8 = 8;
+
 impl Stored for Extras {
+    /// A byte says which parts follow, since few have more than one.
     fn put(&self, out: &mut Vec<u8>) {
-        self.links.put(out);
-        self.acks.put(out);
-        self.parallel_rtt.put(out);
-        self.left_out.put(out);
-        (self.join, self.lost_syns).put(out);
-        self.former_ttls.put(out);
-        self.overlap.put(out);
+        out.push(self.parts());
+        for part in set_bits(self.parts().into()) {
+            match part {
+                0 => self.links.put(out),
+                1 => self.acks.put(out),
+                2 => self.parallel_rtt.put(out),
+                3 => self.left_out.put(out),
+                4 => self.join.put(out),
+                5 => self.lost_syns.put(out),
+                6 => self.former_ttls.put(out),
+                _ => self.overlap.put(out),
+            }
+        }
     }
 
     fn get(input: &mut Reader) -> Option<Extras> {
-        // Version 1 had only the settled loss, and never an empty box.
-        let links = if input.version == 1 { vec![LinkLoss::get_v1(input)?] } else { Stored::get(input)? };
-        let (acks, parallel_rtt) = input.since(2)?;
-        let (left_out, (join, lost_syns)) = input.since(3)?;
-        let (former_ttls, overlap) = input.since(4)?;
-        Some(Extras { links, left_out, join, lost_syns, acks, parallel_rtt, former_ttls, overlap })
+        fn part<T: Stored + Default>(present: &mut u8, input: &mut Reader) -> Option<T> {
+            let is_present = std::mem::replace(present, *present >> 1) & 1 != 0;
+            if is_present { T::get(input) } else { Some(T::default()) }
+        }
+        let present = &mut match input.version {
+            // Version 1 had only the settled loss, and never an empty box.
+            1 => return Some(Extras { links: vec![LinkLoss::get_v1(input)?], ..Extras::default() }),
+            2 => 0b111,
+            3 => 0b11_1111,
+            _ => u8::get(input)?,
+        };
+        Some(Extras {
+            links: part(present, input)?,
+            acks: part(present, input)?,
+            parallel_rtt: part(present, input)?,
+            left_out: part(present, input)?,
+            join: part(present, input)?,
+            lost_syns: part(present, input)?,
+            former_ttls: part(present, input)?,
+            overlap: part(present, input)?,
+        })
     }
 }
 
 impl Vantages {
-    pub fn flatten(&self, sender: &HalfConnection, flat: &mut FlatState) {
-        let ((copies, copies_high), (bytes, bytes_high)) = (split(self.copies), split(self.copied_bytes));
-        let [mark, age] = self.probe.lanes(sender.last_us);
-        let parts = u8::from(self.duplicates.is_some())
-            | u8::from(self.extras.is_some()) << 1
-            | u8::from(self.joining_packet.is_some()) << 2
-            | u8::from(copies_high != 0) << 3;
-        let shape =
-            u32::from_le_bytes([self.list.len() as u8, self.series_score.0.cast_unsigned(), parts, 0]);
-        let joining = self.joining_packet.map_or(0, Fingerprint::bits);
-        flat.groups.push([copies, bytes, self.segments, bytes_high, mark, age, shape, joining]);
-        (copies_high != 0).then(|| copies_high.put(&mut flat.rare));
-        self.duplicates.iter().for_each(|duplicates| duplicates.put(&mut flat.rare));
-        self.extras.iter().for_each(|extras| extras.put(&mut flat.rare));
-        for vantage in &self.list {
-            flat.groups.extend(vantage.groups(sender, &mut flat.rare));
+    /// Appends a group for each direction's copies, and then the groups of all vantages.
+    pub fn flatten_both(halves: &[HalfConnection; 2], flat: &mut FlatState) {
+        flat.groups.extend([Group::default(); 2]);
+        for (at, sender) in (COMMON_GROUPS..).zip(halves) {
+            let Some(vantages) = &sender.vantages else { continue };
+            flat.groups[at] = vantages.copies_group(sender, &mut flat.rare);
+            for vantage in &vantages.list {
+                flat.groups.extend(vantage.groups(sender, &mut flat.rare));
+            }
         }
     }
 
-    pub fn unflatten(sender: &HalfConnection, input: &mut FlatReader) -> Option<Vantages> {
-        let [copies, bytes, third, bytes_high, mark, age, shape, joining] = input.group();
+    #[inline(always)]
+    fn copies_group(&self, sender: &HalfConnection, rare: &mut Vec<u8>) -> Group {
+        let lacking =
+            |copies: u64, all: u64| in_series(self.list.len(), all.wrapping_sub(copies)).wrapping_sub(copies);
+        let (copies, copies_high) = split_signed(lacking(self.copies, sender.sightings));
+        let (bytes, bytes_high) = split_signed(lacking(self.copied_bytes, sender.sighted_bytes));
+        let [mark, age] = self.probe.lanes(sender.last_us);
+        let is_large = copies_high | bytes_high != 0;
+        let parts = (u8::from(self.duplicates.is_some()) * HAS_DUPLICATES)
+            | (u8::from(self.extras.is_some()) * HAS_EXTRAS)
+            | (u8::from(self.joining_packet.is_some()) * HAS_JOINING_PACKET)
+            | (u8::from(is_large) * HAS_HIGH_HALVES);
+        let shape =
+            u32::from_le_bytes([self.list.len() as u8, self.series_score.0.cast_unsigned(), parts, 0]);
+        is_large.then(|| (copies_high, bytes_high).put(rare));
+        self.duplicates.iter().for_each(|duplicates| duplicates.put(rare));
+        self.extras.iter().for_each(|extras| extras.put(rare));
+        [copies, bytes, self.segments, 0, mark, age, shape, self.joining_packet.map_or(0, Fingerprint::bits)]
+    }
+
+    /// It adds the copies to the `sender`'s counts, whose own lanes have left them out since version 4.
+    pub fn unflatten(group: Group, sender: &mut HalfConnection, input: &mut FlatReader) -> Option<Vantages> {
+        let [copies, bytes, third, fourth, mark, age, shape, joining] = group;
         let [count, score, parts, _] = shape.to_le_bytes();
-        let (copies_high, segments) = match input.rare.version {
-            ..=3 => (third, 0),
-            _ => (if parts & 8 != 0 { u32::get(&mut input.rare)? } else { 0 }, third),
+        let (copies, copied_bytes, segments) = if input.rare.version <= 3 {
+            (join(copies, third), join(bytes, fourth), 0)
+        } else {
+            let (copies_high, bytes_high) = input.rare_if(parts & HAS_HIGH_HALVES != 0)?.unwrap_or_default();
+            let restore = |all: &mut u64, lacking: u64| {
+                let copies = in_series(count.into(), *all).wrapping_sub(lacking);
+                *all = all.wrapping_add(copies);
+                copies
+            };
+            (
+                restore(&mut sender.sightings, join_signed(copies, copies_high)),
+                restore(&mut sender.sighted_bytes, join_signed(bytes, bytes_high)),
+                third,
+            )
         };
         Some(Vantages {
             segments,
-            copies: join(copies, copies_high),
-            copied_bytes: join(bytes, bytes_high),
-            duplicates: input.rare_if(parts & 1 != 0)?,
-            extras: input.rare_if(parts & 2 != 0)?,
+            copies,
+            copied_bytes,
+            duplicates: input.rare_if(parts & HAS_DUPLICATES != 0)?,
+            extras: input.rare_if(parts & HAS_EXTRAS != 0)?,
             list: (0..count).map(|_| Vantage::unflatten(sender, input)).collect::<Option<_>>()?,
             series_score: SeriesScore(score.cast_signed()),
-            joining_packet: (parts & 4 != 0).then(|| Fingerprint::from_lanes([joining >> 16, joining])),
+            joining_packet: (parts & HAS_JOINING_PACKET != 0)
+                .then(|| Fingerprint::from_lanes([joining >> 16, joining])),
             probe: Probe::from_lanes([mark, age], sender.last_us),
         })
     }
@@ -166,6 +222,23 @@ impl Vantage {
             timing: Timing::from_lanes([after_us, missed]),
         })
     }
+}
+
+/// The copies of so many `originals`, if each of the `vantages` has seen them all.
+#[inline(always)]
+fn in_series(vantages: usize, originals: u64) -> u64 {
+    originals.wrapping_mul((vantages as u64).wrapping_sub(1))
+}
+
+/// As [`split`], but a small negative number has no high half either.
+#[inline(always)]
+fn split_signed(number: u64) -> (u32, u32) {
+    let (low, high) = split(number);
+    (low, high.wrapping_add(low >> 31))
+}
+
+fn join_signed(low: u32, high: u32) -> u64 {
+    join(low, high.wrapping_sub(low >> 31))
 }
 
 /// The direction's counts less a vantage's, and the other way round. In series, the direction has the highest.

@@ -36,6 +36,8 @@ impl Vantages {
             if at_tap().count() >= MAX_VANTAGES_PER_TAP || self.list.len() >= MAX_VANTAGES {
                 return at_tap().next_back().map(|(at, _)| at);
             }
+            // Few directions get a fourth.
+            self.list.reserve_exact(1);
             self.list.push(Vantage { tap, ttl, ..Vantage::default() });
             return Some(self.list.len() - 1);
         };

@@ -5,40 +5,35 @@
 //! It remembers reports too, since a fast clock shows them before their repeats, and retransmissions into holes, whose
 //! originals may yet come.
 
+mod packed;
+
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment};
 use smallvec::SmallVec;
 
-use crate::STATE_VERSION;
+pub use self::packed::{PackedRuns, Unmatched};
 use crate::connection::{PairMut, SeenFlags};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
-use crate::stored::{Reader, Stored};
 
 /// No search covers more runs than this.
 const MAX_RUNS: usize = 256;
-/// Each change unpacks and packs all the runs, so a longer list stays unpacked.
-const MAX_PACKED_RUNS: usize = 32;
 /// A retransmission can wait in a queue for this long after its original was acknowledged.
 const MAX_REPORT_DELAY_US: u32 = 3_000_000;
 /// Stands in for the length of a D-SACK above a hole, which the slices of releases up to 0.6.0 lack.
 const FULL_SEGMENT_BYTES: u32 = 1_460;
 
-/// The retransmissions that no D-SACK has reported, and the reports of no repeat, oldest first.
+/// [`Unmatched`] runs in the form in which they can be changed, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Unmatched {
-    runs: Vec<Run>,
+pub struct Runs {
+    runs: SmallVec<[Run; 8]>,
     /// The end of the last run of repeats that was given up because the list was full.
     forgotten: Option<SeqNumber>,
 }
 
-/// Runs in the bytes that they are stored as, which take a quarter of the room. Each is measured from the one before.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct PackedRuns(SmallVec<[u8; 16]>);
-
 /// Adjoining segments of one size that were retransmitted, or bytes that were reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Run {
+pub struct Run {
     start: SeqNumber,
     end: SeqNumber,
     /// Its segments, or the bytes of a report.
@@ -54,69 +49,6 @@ enum Kind {
     Report,
     /// A retransmission into a hole. Its D-SACK takes nothing from the loss behind the taps.
     Fill,
-}
-
-impl PackedRuns {
-    fn of(runs: &[Run]) -> PackedRuns {
-        let (mut bytes, mut end, mut time_us) = (Vec::with_capacity(64), SeqNumber(0), ShortTime(0));
-        for run in runs {
-            (u64::from(run.count) << 3 | u64::from(run.acked_us.is_some()) << 2 | run.kind as u64)
-                .put(&mut bytes);
-            (run.start.offset_from(end), run.end - run.start).put(&mut bytes);
-            run.acked_us.iter().for_each(|acked_us| acked_us.offset_from(time_us).put(&mut bytes));
-            (end, time_us) = (run.end, run.acked_us.unwrap_or(time_us));
-        }
-        PackedRuns(SmallVec::from_slice(&bytes))
-    }
-
-    /// It ends early at bytes that are no run.
-    fn iter(&self) -> impl Iterator<Item = Run> {
-        let mut input = Reader { bytes: &self.0, version: STATE_VERSION };
-        let (mut end, mut time_us) = (SeqNumber(0), ShortTime(0));
-        std::iter::from_fn(move || {
-            let (head, (offset, len)): (u64, (_, u32)) = Stored::get(&mut input)?;
-            let kind = *[Kind::Repeat, Kind::Report, Kind::Fill].get(head as usize & 3)?;
-            let acked_us = if head & 4 != 0 { Some(time_us.offset_by(i32::get(&mut input)?)) } else { None };
-            let start = end.offset_by(offset);
-            (end, time_us) = (start + len, acked_us.unwrap_or(time_us));
-            Some(Run { start, end, count: (head >> 3).try_into().ok()?, kind, acked_us })
-        })
-    }
-
-    pub(super) fn unpack(&self) -> Unmatched {
-        Unmatched { runs: self.iter().collect(), forgotten: None }
-    }
-
-    pub(super) fn heap_bytes(&self) -> usize {
-        if self.0.spilled() { self.0.capacity() } else { 0 }
-    }
-
-    pub(super) fn has_resent(&self, segment: &Segment) -> bool {
-        self.iter().any(|run| run.has_resent(segment))
-    }
-}
-
-impl Stored for PackedRuns {
-    fn put(&self, out: &mut Vec<u8>) {
-        (self.0.len() as u64).put(out);
-        out.extend_from_slice(&self.0);
-    }
-
-    fn get(input: &mut Reader) -> Option<PackedRuns> {
-        let len = u32::get(input)? as usize;
-        input.bytes.split_off(..len).map(SmallVec::from_slice).map(PackedRuns)
-    }
-}
-
-impl Stored for Unmatched {
-    fn put(&self, out: &mut Vec<u8>) {
-        (PackedRuns::of(&self.runs), self.forgotten).put(out);
-    }
-
-    fn get(input: &mut Reader) -> Option<Unmatched> {
-        let (runs, forgotten): (PackedRuns, _) = Stored::get(input)?;
-        Some(Unmatched { forgotten, ..runs.unpack() })
-    }
 }
 
 impl Run {
@@ -148,30 +80,18 @@ impl Run {
         self.kind != Kind::Report && self.overlaps(segment.seq(), segment.end())
     }
 
-    fn is_continued_by(&self, next: &Run) -> bool {
-        (self.end, self.kind, self.acked_us) == (next.start, next.kind, None)
-            && self.len() * u64::from(next.count) == next.len() * u64::from(self.count)
+    /// Takes in the `next` run if that continues it.
+    fn try_join(&mut self, next: &Run) -> bool {
+        let continues = (self.end, self.kind, self.acked_us) == (next.start, next.kind, None)
+            && self.len() * u64::from(next.count) == next.len() * u64::from(self.count);
+        if continues {
+            (self.end, self.count) = (next.end, self.count.saturating_add(next.count));
+        }
+        continues
     }
 }
 
-impl Unmatched {
-    pub(super) fn is_empty(&self) -> bool {
-        self.runs.is_empty()
-    }
-
-    pub(super) fn heap_bytes(&self) -> usize {
-        self.runs.capacity() * size_of::<Run>()
-    }
-
-    pub(super) fn has_resent(&self, segment: &Segment) -> bool {
-        self.runs.iter().any(|run| run.has_resent(segment))
-    }
-
-    /// `None` if the list is long, or has been.
-    pub(super) fn pack(&self) -> Option<PackedRuns> {
-        (self.runs.len() <= MAX_PACKED_RUNS && self.forgotten.is_none()).then(|| PackedRuns::of(&self.runs))
-    }
-
+impl Runs {
     /// Takes in a run. Returns how many repeated segments are now known to have been reported, and whether a part of
     /// a report may be of repeats that were given up.
     fn add(&mut self, mut new: Run) -> (u32, bool) {
@@ -190,7 +110,8 @@ impl Unmatched {
                 (old.split(start, end), new.split(start, end));
             reported =
                 reported.saturating_add(if new.kind == Kind::Report { of_old.count } else { of_new.count });
-            self.runs.splice(at..=at, [old_head, old_tail].into_iter().filter(|run| run.count > 0));
+            self.runs.remove(at);
+            self.runs.insert_many(at, [old_head, old_tail].into_iter().filter(|run| run.count > 0));
             is_unsure |= self.keep(head);
             new = tail;
         }
@@ -204,12 +125,11 @@ impl Unmatched {
 
     /// Keeps a run that nothing matches. Returns whether it may report repeats that were given up.
     fn keep(&mut self, run: Run) -> bool {
-        match self.runs.last_mut() {
-            _ if run.count == 0 => return false,
-            Some(last) if last.is_continued_by(&run) => {
-                (last.end, last.count) = (run.end, last.count.saturating_add(run.count));
-            }
-            _ => self.runs.push(run),
+        if run.count == 0 {
+            return false;
+        }
+        if !self.runs.last_mut().is_some_and(|last| last.try_join(&run)) {
+            self.runs.push(run);
         }
         run.kind == Kind::Report && self.forgotten.is_some_and(|end| end.is_after(run.start))
     }
@@ -238,6 +158,9 @@ impl PairMut<'_> {
         }
         let kind = if repeats > 0 { Kind::Repeat } else { Kind::Fill };
         let run = Run { start, end, count: repeats.max(1), kind, acked_us: None };
+        if self.sender.stream.loss.try_append(run) {
+            return;
+        }
         let (reported, _) = self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
         self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
     }

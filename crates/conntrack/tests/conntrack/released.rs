@@ -1,0 +1,62 @@
+//! Deltas as release 0.6.0 stored them.
+
+use crosstap_conntrack::{Rules, Tracker};
+use crosstap_packet::{Flags, Packet, Segment};
+use crosstap_record::Direction;
+
+use crate::drive::Shard;
+use crate::traffic::at_one_tap;
+use crate::{DEFAULTS, MS, SECOND};
+
+/// Seven deltas of `full,scale=0.000002,taps=6,duration=14s`, each after its length. They have patches, vantages and
+/// baselines.
+const DELTAS: &[u8] = include_bytes!("version-3.deltas");
+const END_US: u64 = 1_767_225_614 * SECOND;
+const RULES: Rules = Rules { max_skew_us: 250 * MS, ..DEFAULTS };
+
+fn restored() -> Shard {
+    let (mut input, mut deltas) = (DELTAS, Vec::new());
+    while let Some(len) = input.split_off(..size_of::<u32>()) {
+        deltas.push(input.split_off(..u32::from_le_bytes(len.try_into().unwrap()) as usize).unwrap());
+    }
+    let mut shard = Shard::with_rules(RULES);
+    shard.tracker = Tracker::restore(RULES, *b"benchmark secret", &deltas).unwrap();
+    shard
+}
+
+#[test]
+fn deltas_of_0_6_0_give_the_sums_that_it_restored_itself() {
+    let mut shard = restored();
+    let records = shard.finish(END_US);
+    let sum = |of: fn(&Direction) -> u64| {
+        records.iter().map(|record| of(&record.c2s) + of(&record.s2c)).sum::<u64>()
+    };
+    assert_eq!(records.len(), 168);
+    assert_eq!([sum(|own| own.sightings), sum(|own| own.packets)], [17_033, 14_911]);
+    assert_eq!([sum(|own| own.sighted_bytes), sum(|own| own.bytes)], [10_377_352, 9_637_891]);
+    assert_eq!(sum(|own| own.taps.iter().copied().map(u64::from).sum()), 898);
+    assert_eq!(sum(|own| own.retransmissions.unwrap_or(0).into()), 176);
+    assert_eq!(sum(|own| own.lost_between_taps.unwrap_or(0).into()), 5);
+    assert_eq!(sum(|own| own.last_seq.unwrap_or(0).into()), 554_682_597_066);
+    assert_eq!(records.iter().map(|record| record.rtt_samples).sum::<u32>(), 418);
+    // The rest had been booked before.
+    assert_eq!(shard.sums.sum("packets", |_| true), 7_140);
+}
+
+/// A patch is read in the version of its whole entry.
+#[test]
+fn a_connection_that_an_earlier_release_stored_takes_no_patch() {
+    let mut shard = restored();
+    let keys = Vec::from_iter(shard.tracker.some_keys());
+    let have_patches = [END_US, END_US + 500 * MS].map(|time_us| {
+        let segment = Segment { time_us, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
+        shard.analyse(
+            time_us..time_us + 500 * MS,
+            &at_one_tap(keys.iter().map(|&key| Packet { key, segment })),
+        );
+        shard.commit(time_us + 500 * MS);
+        // The length of the patches follows the versions, the header and three numbers.
+        shard.deltas.back().unwrap().1[2 + 8 * 8..][..8] != [0; 8]
+    });
+    assert_eq!(have_patches, [false, true]);
+}
