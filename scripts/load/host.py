@@ -32,7 +32,7 @@ class Host:
     def __init__(self, plan: Plan, name: str, data: Path, out: Path) -> None:
         self.plan, self.name, self.data, self.out = plan, name, data, out
         self.pids: dict[int, str] = {}
-        self.filer = f"http://{plan.watcher}:{settings.FILER_PORT}"
+        self.filer = f"http://{plan.address(plan.watcher)}:{settings.FILER_PORT}"
         os.environ.update(plan.sink_settings(name))
         for folder in (data, out):
             folder.mkdir(parents=True, exist_ok=True)
@@ -47,11 +47,13 @@ class Host:
         plan = self.plan
         if self.name in plan.tap_hosts:
             self.start_taps(start)
-        if self.name in plan.node_hosts():
-            listen = f"--listen=0.0.0.0:{settings.NODE_PORT}"
-            self.spawn("node", "crosstap", "node", "--name", self.name, "--data=node", listen, *plan.node_options)
         if self.name in [plan.watcher, *plan.sink_hosts]:
             self.start_sink()
+        if self.name in plan.node_hosts():
+            listen = f"--listen={plan.listen_address(self.name)}:{settings.NODE_PORT}"
+            # No cluster is founded without its bucket.
+            request(f"{plan.endpoint(self.name)}/{BUCKET}?max-keys=1")
+            self.spawn("node", "crosstap", "node", "--name", self.name, "--data=node", listen, *plan.node_options)
         if self.name == plan.watcher:
             (self.out / "start").write_text(str(start))
             seen: set[str] = set()
@@ -75,7 +77,7 @@ class Host:
             (self.out / "watermarks.json").write_text(json.dumps([[line["to_us"], line["wall_us"]] for line in lines]))
         if self.name in plan.readers():
             self.read_back()
-            request(f"{self.filer}/read/{self.name}", b"yes")
+            request(f"{self.filer}/read/{self.name}", b"yes", "PUT")
         if self.name == plan.readers()[0]:
             for reader in plan.readers():
                 request(f"{self.filer}/read/{reader}")
@@ -83,20 +85,15 @@ class Host:
 
     def start_sink(self) -> None:
         """Each machine is a data centre to SeaweedFS, so that its gateway writes to its own disk."""
-        first, own = self.plan.watcher, f"-dataCenter={self.name}"
-        master, filer = (
-            f"{first}:{settings.MASTER_PORT}",
-            f"{first}:{settings.FILER_PORT}",
-        )
-        weed, address = (
-            ["weed", "-logtostderr"],
-            [f"-ip={self.name}", "-ip.bind=0.0.0.0"],
-        )
+        first, own = self.plan.address(self.plan.watcher), f"-dataCenter={self.name}"
+        master, filer = f"{first}:{settings.MASTER_PORT}", f"{first}:{settings.FILER_PORT}"
+        bind = f"-ip.bind={self.plan.listen_address(self.name)}"
+        weed, address = ["weed", "-logtostderr"], [f"-ip={self.plan.address(self.name)}", bind]
         credentials = [{"accessKey": settings.ACCESS_KEY, "secretKey": settings.SECRET_KEY}]
         writer = {"name": "run", "credentials": credentials, "actions": ["Admin"]}
         reader = {"name": "anonymous", "actions": ["Read", "List"]}
         (self.data / "s3.json").write_text(json.dumps({"identities": [writer, reader]}))
-        if self.name == first:
+        if self.name == self.plan.watcher:
             os.environ["WEED_MASTER_VOLUME_GROWTH_COPY_1"] = "4"
             options = [
                 f"-port={settings.MASTER_PORT}",
@@ -125,7 +122,10 @@ class Host:
             "-config=s3.json",
             "-localSocket=s3.sock",
         ]
-        self.spawn("s3", *weed, "s3", *options, "-port.iceberg=0", own)
+        self.spawn("s3", *weed, "s3", bind, *options, "-port.iceberg=0", own)
+        if self.name == self.plan.watcher:
+            # Each of the filer's folders under `buckets` is a bucket.
+            request(f"{self.filer}/buckets/{BUCKET}/", method="POST")
         # Without volumes of its own, a gateway would write to those of the first machine.
         # The master makes them one at a time, and goes on with a request that has been given up.
         grow = f"http://{master}/vol/grow?count=2&collection={BUCKET}&dataCenter={self.name}"
@@ -205,14 +205,14 @@ def wait_until(is_done: Callable[[], bool], pause_s: float) -> None:
         raise TimeoutError(f"waited for {PATIENCE_S} s")
 
 
-def request(url: str, put: bytes | None = None) -> None:
+def request(url: str, body: bytes | None = None, method: str = "GET") -> None:
     """Repeats it until it succeeds."""
-    asked = urllib.request.Request(url, put, method="PUT" if put else "GET")
+    asked = urllib.request.Request(url, body, method=method)
     wait_until(lambda: urllib.request.urlopen(asked, timeout=PATIENCE_S).read() is not None, 0.5)
 
 
 def init(plan: Plan, folder: Path) -> None:
-    nodes = ",".join(f"{host}={host}:{settings.NODE_PORT}@{site}" for host, site in plan.nodes)
+    nodes = ",".join(f"{host}={plan.address(host)}:{settings.NODE_PORT}@{site}" for host, site in plan.nodes)
     taps = ",".join(f"{plan.tap_name(tap)}@{plan.tap_site(tap)}" for tap in range(plan.taps))
     subprocess.run(
         ["crosstap", "init", folder, "--sink", SINK, "--node", nodes, "--tap", taps],

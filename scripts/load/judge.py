@@ -14,6 +14,8 @@ from plan import Plan
 from watch import Note, read_notes
 
 DEADLINE_S = 30
+# While the feeds run, 3 s of that must be left to spare.
+FLOWING_LIMIT_S = 27
 # These come from the traffic itself, and not from any fault.
 INHERENT_REASONS = {"ambiguous", "overflow"}
 
@@ -104,13 +106,16 @@ def check(notes: Path, watcher: Path, ledger: Note, start: int, end: int, excuse
     # The end of the feeds closes every open connection at once, which a real cluster never sees.
     flowing = [(delay, count) for delay, arrived, count in found if arrived < end]
     flowing_late = sum(count for delay, count in flowing if delay > DEADLINE_S)
-    print(f"before the feeds ended: worst delay {max(flowing)[0]:.2f} s, {flowing_late} late")
+    worst_flowing = max((delay for delay, _ in flowing), default=0)
+    print(f"before the feeds ended: worst delay {worst_flowing:.2f} s, {flowing_late} late")
     verdicts = [path.read_text() for path in notes.glob("*/verify.log")]
     print(*(line for text in verdicts for line in text.splitlines()[:4]), sep="\n")
     failed = {
         "the counters do not balance": len(set(packets)) > 1 or records != ledger["records"],
         "records are partial for a fault": bool(reasons.keys() - excused),
+        "packets were refused or dropped": taps["refused"] + taps["dropped"] > 0,
         "records are late": late > 0,
+        f"a record took over {FLOWING_LIMIT_S} s while the feeds ran": worst_flowing > FLOWING_LIMIT_S,
         "the sample was not found true": not any(text.endswith("exit status 0\n") for text in verdicts),
     }
     return [what for what, holds in failed.items() if holds]
@@ -132,6 +137,7 @@ def main() -> None:
     parser.add_argument(
         "--excuse", action="append", default=[], help="a partial reason that the run was meant to cause"
     )
+    parser.add_argument("--hit", action="append", default=[], help="a node that a fault hit, and that may be fenced")
     args = parser.parse_args()
     plan = Plan.load(args.plan)
     watcher = args.notes / plan.watcher
@@ -153,13 +159,15 @@ def main() -> None:
         f" and {ledger['committed_bytes'] / packets:.2f} B committed; at most",
         {key: max(note[key] for note in statuses) for key in ("established", "half_open", "table_bytes")},
     )
-    for log in sorted(args.notes.glob("*/node.log")):
-        print(*(line for line in log.open() if "fencing" in line), sep="", end="")
+    fencings = [line for log in sorted(args.notes.glob("*/node.log")) for line in log.open() if "fencing node" in line]
+    print(*fencings, sep="", end="")
+    wronged = set(re.findall(r"fencing node (\S+):", "".join(fencings))) - set(args.hit)
     is_read = any(args.notes.glob("*/watermarks.json"))
     excused = INHERENT_REASONS | set(args.excuse)
     failures = (
         check(args.notes, watcher, ledger, start, end, excused) if is_read else ["the sink has not been read back"]
     )
+    failures += [f"the healthy node {node} was fenced" for node in sorted(wronged)]
     sys.exit("; ".join(failures) or None)
 
 

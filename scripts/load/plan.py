@@ -1,7 +1,7 @@
 """Which machine does what in a run, as read from a JSON file."""
 
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 NODE_PORT = 7400
@@ -32,6 +32,8 @@ class Plan:
     lag: str = "3s"
     # One key in this many is held against the generator's truth.
     sample: int = 1000
+    # The address of each host that has none under its name. It listens only there.
+    addresses: dict[str, str] = field(default_factory=dict)
 
     @staticmethod
     def load(path: Path) -> "Plan":
@@ -39,6 +41,12 @@ class Plan:
 
     def traffic(self, start: int) -> str:
         return f"{self.profile},taps={self.taps},duration={self.seconds}s,start={start}"
+
+    def address(self, host: str) -> str:
+        return self.addresses.get(host, host)
+
+    def listen_address(self, host: str) -> str:
+        return self.addresses.get(host, "0.0.0.0")
 
     def node_hosts(self) -> list[str]:
         return [host for host, _ in self.nodes]
@@ -68,7 +76,7 @@ class Plan:
         return list(dict.fromkeys(map(self.gateway, self.node_hosts())))
 
     def endpoint(self, host: str) -> str:
-        return f"http://{self.gateway(host)}:{S3_PORT}"
+        return f"http://{self.address(self.gateway(host))}:{S3_PORT}"
 
     def sink_settings(self, host: str) -> dict[str, str]:
         return {

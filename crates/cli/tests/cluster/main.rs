@@ -16,6 +16,7 @@ mod lab;
 mod links;
 mod live;
 mod live_pipe;
+mod load;
 mod missing_taps;
 mod monitoring;
 mod moved_sink;
