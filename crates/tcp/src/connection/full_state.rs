@@ -52,7 +52,7 @@ impl FullState {
 
     #[inline]
     pub fn observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        if !self.fast_path(tap, segment, rules) {
+        if !self.observe_next(tap, segment, rules) {
             self.observe_general(tap, segment, rules);
         }
     }

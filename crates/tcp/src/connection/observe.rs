@@ -2,12 +2,14 @@
 
 use crosstap_packet::{Flags, Segment, TapId};
 
-use super::{Connection, State};
+use super::{Connection, FullState, SeenFlags, State};
 use crate::middlebox::Intercepted;
 use crate::{Bound, Packets, Rules};
 
 /// A shorter span costs more than its packets would one by one.
 const SHORTEST_SPAN: usize = 6;
+/// A handshake that has not ended after so many sightings is partly hidden from the taps.
+const MOST_HANDSHAKE_SIGHTINGS: u64 = 16;
 
 impl Connection {
     /// Takes `packets` within `bound`, up to the first that has no [`Connection::fit`]. Returns how many it took.
@@ -19,10 +21,11 @@ impl Connection {
             if plain >= needed
                 && packets.left() >= SHORTEST_SPAN
                 && let State::Full(full) = &mut self.0
+                && !full.is_shaking_hands()
             {
                 let rest = Bound { packets: bound.packets - taken, ..bound };
                 let span = packets.offer_lanes(|lanes| full.observe_span(lanes, rest, rules));
-                needed = if span < SHORTEST_SPAN / 2 { (2 * needed).max(1) } else { 1 };
+                needed = if span < SHORTEST_SPAN { (2 * needed).max(1) } else { 1 };
                 (taken, plain) = (taken + span, 0);
             }
             let is_taken = taken < bound.packets
@@ -31,7 +34,7 @@ impl Connection {
                         return false;
                     }
                     let is_plain = match &mut self.0 {
-                        State::Full(full) => full.fast_path(tap, segment, rules),
+                        State::Full(full) => full.observe_next(tap, segment, rules),
                         _ => false,
                     };
                     plain = if is_plain { plain + 1 } else { 0 };
@@ -49,9 +52,6 @@ impl Connection {
         let State::Full(full) = &mut self.0 else {
             return self.fit(tap, segment, rules).map(|_| self.take(tap, segment, rules)).is_some();
         };
-        if full.observe_milestone(tap, segment, rules) {
-            return true;
-        }
         if full.fits_plainly(segment) {
             full.observe_general(tap, segment, rules);
             return true;
@@ -68,7 +68,7 @@ impl Connection {
             self.0 = State::Full(half_open.expand(rules));
         }
         if let State::Full(full) = &mut self.0
-            && (full.fast_path(tap, segment, rules) || full.observe_milestone(tap, segment, rules))
+            && full.observe_next(tap, segment, rules)
         {
             return;
         }
@@ -102,5 +102,14 @@ impl Connection {
         } else if let State::Flooded(flooded) = &mut self.0 {
             flooded.count(tap, segment);
         }
+    }
+}
+
+impl FullState {
+    /// Whether a direction's first acknowledgement is still to come, which would end a span.
+    #[inline(always)]
+    fn is_shaking_hands(&self) -> bool {
+        self.halves.iter().any(|sender| sender.sightings > 0 && !sender.has(SeenFlags::PLAIN_ACK))
+            && self.halves.iter().all(|sender| sender.sightings < MOST_HANDSHAKE_SIGHTINGS)
     }
 }
