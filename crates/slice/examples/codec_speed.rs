@@ -3,16 +3,17 @@
 //!     cargo run --release -p crosstap-slice --example codec_speed -- BATCH_MS SHARDS PROFILE|FILE...
 //!
 //! It times the processor's two best instruction sets. Reading includes grouping by key and filling batches.
+//! Each few slices count with the best of seven times, so that other work on the machine matters less.
 
 mod steps;
 
 use std::hint::black_box;
+use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use crosstap_packet::batch::SegmentBatch;
 use crosstap_packet::vector_levels;
 use crosstap_slice::{SliceWriter, Sorter, StepReader, check};
-use crosstap_testkit::thread_cpu_time;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,26 +32,28 @@ fn main() -> anyhow::Result<()> {
     let at_once = (TIMED_PACKETS * inputs.len()).div_ceil(packets);
     let mut sorters = Vec::from_iter((0..at_once).map(|_| Sorter::default()));
     print!("{packets} packets");
-    for level in vector_levels().into_iter().rev().take(2) {
+    let mut levels = vector_levels();
+    levels.dedup_by_key(|level| std::mem::discriminant(level));
+    for level in levels.into_iter().rev().take(2) {
         let (mut writer, mut reader, mut batch) =
             (SliceWriter::new(level), StepReader::new(level), SegmentBatch::default());
-        let (mut best_ns, mut bytes) = ([f64::INFINITY; 3], 0);
+        let (mut best_ns, mut bytes) = (vec![[f64::INFINITY; 3]; inputs.len().div_ceil(at_once)], 0);
         for _ in 0..7 {
-            let (mut spent_ns, mut checked, mut read) = ([0.0; 3], 0, 0);
+            let (mut checked, mut read) = (0, 0);
             bytes = 0;
-            for inputs in inputs.chunks(at_once) {
+            for (inputs, best_ns) in inputs.chunks(at_once).zip(&mut best_ns) {
                 let sorted = inputs
                     .iter()
                     .zip(&mut sorters)
                     .map(|((start_us, own), sorter)| sorter.sort_packets(own, *start_us));
                 let (sorted, mut slices) = (Vec::from_iter(sorted), Vec::new());
-                timed(&mut spent_ns[0], || {
+                timed(&mut best_ns[0], || {
                     slices.extend(sorted.iter().map(|sorted| writer.write_sorted(sorted)))
                 });
-                timed(&mut spent_ns[1], || {
+                timed(&mut best_ns[1], || {
                     checked += slices.iter().flat_map(|slice| check(slice)).sum::<u32>()
                 });
-                timed(&mut spent_ns[2], || {
+                timed(&mut best_ns[2], || {
                     for slice in &slices {
                         reader.read(0..step_us, &[(0, slice)], &mut batch, |batch| {
                             read += black_box(batch).keys().iter().map(|key| key.packets).sum::<u32>();
@@ -60,9 +63,9 @@ fn main() -> anyhow::Result<()> {
                 bytes += slices.iter().map(|slice| slice.len()).sum::<usize>();
             }
             ensure!([checked, read] == [packets as u32; 2], "the slices hold the wrong number of packets");
-            best_ns = [0, 1, 2].map(|stage| best_ns[stage].min(spent_ns[stage]));
         }
-        let [write, check, read] = best_ns.map(|ns| ns / packets as f64);
+        let [write, check, read] =
+            [0, 1, 2].map(|stage| best_ns.iter().map(|ns| ns[stage]).sum::<f64>() / packets as f64);
         let (name, bytes) = (format!("{level:?}"), bytes as f64 / packets as f64);
         let name = name.split('(').next().unwrap_or_default();
         print!("; {name}: {bytes:.3} B, ns: write {write:.2}, check {check:.2}, read {read:.2}");
@@ -71,8 +74,8 @@ fn main() -> anyhow::Result<()> {
     Ok(())
 }
 
-fn timed(total_ns: &mut f64, work: impl FnOnce()) {
-    let start = thread_cpu_time();
+fn timed(best_ns: &mut f64, work: impl FnOnce()) {
+    let start = Instant::now();
     work();
-    *total_ns += (thread_cpu_time() - start).as_nanos() as f64;
+    *best_ns = best_ns.min(start.elapsed().as_nanos() as f64);
 }

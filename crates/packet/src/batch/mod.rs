@@ -102,7 +102,19 @@ impl SegmentBatch {
     pub fn push_segments(&mut self, key: &FlowKey, segments: impl IntoIterator<Item = TapSegment>) {
         let first = self.segments.len();
         segments.into_iter().for_each(|packet| self.segments.push(packet));
-        let packets = self.segments.len() - first;
+        self.end_segments(key, self.segments.len() - first);
+    }
+
+    /// Adds a segment of the key that [`end_segments`](Self::end_segments) will name, for the caller to fill in.
+    #[inline(always)]
+    pub fn push_segment(&mut self, tap: TapId) -> &mut Segment {
+        &mut self.segments.push_mut((tap, Segment::default())).1
+    }
+
+    /// Makes a key of the last so many `packets` that were pushed singly.
+    #[inline(always)]
+    pub fn end_segments(&mut self, key: &FlowKey, packets: usize) {
+        let first = self.segments.len() - packets;
         debug_assert!((1..=Self::MAX_KEY_SEGMENTS).contains(&packets));
         self.keys.push(BatchKey { key: *key, packets: packets as u32, lanes: 0, first: first as u32 });
     }

@@ -6,33 +6,31 @@ pub const WORD_BITS: u32 = 56;
 /// Writes whole words, so its bytes must have eight to spare.
 pub struct BitWriter<'a> {
     bytes: &'a mut [u8],
-    /// The whole bytes so far, and the bits after them.
-    len: u32,
+    /// How many bits it has written, and those after the last whole byte.
+    bits: usize,
     word: u64,
-    bits: u32,
 }
 
 impl<'a> BitWriter<'a> {
     #[inline(always)]
     pub fn new(bytes: &'a mut [u8]) -> BitWriter<'a> {
-        BitWriter { bytes, len: 0, word: 0, bits: 0 }
+        BitWriter { bytes, bits: 0, word: 0 }
     }
 
     /// `value` has no bits beyond its `width`.
     #[inline(always)]
     pub fn put(&mut self, value: u64, width: u32) {
-        self.word |= value.wrapping_shl(self.bits);
-        self.bits += width;
-        self.bytes[self.len as usize..self.len as usize + 8].copy_from_slice(&self.word.to_le_bytes());
-        self.len += self.bits / 8;
-        self.word = self.word.wrapping_shr(self.bits & !7);
-        self.bits %= 8;
+        let (byte, bit) = (self.bits / 8, self.bits as u32 % 8);
+        self.word |= value << bit;
+        self.bytes[byte..byte + 8].copy_from_slice(&self.word.to_le_bytes());
+        self.word = self.word.wrapping_shr((bit + width) & !7);
+        self.bits += width as usize;
     }
 
     /// How many bytes the stream takes.
     #[inline(always)]
     pub fn finish(self) -> usize {
-        self.len as usize + usize::from(self.bits > 0)
+        self.bits.div_ceil(8)
     }
 }
 
@@ -40,30 +38,43 @@ impl<'a> BitWriter<'a> {
 #[derive(Clone, Copy)]
 pub struct BitReader<'a, const BACKWARDS: bool = false> {
     bytes: &'a [u8],
-    /// In bits from the first byte. Backwards it is negated, so that it grows either way.
-    at: isize,
+    /// Eight times the place of the next eight bytes. Below that, how many bits of the next byte are taken, or backwards
+    /// seven less that. It wraps below zero.
+    at: usize,
 }
 
 impl<'a, const BACKWARDS: bool> BitReader<'a, BACKWARDS> {
     /// Begins with the byte at `start`, or backwards with the one before it.
     #[inline(always)]
     pub fn new(bytes: &'a [u8], start: usize) -> Self {
-        BitReader { bytes, at: start as isize * if BACKWARDS { -8 } else { 8 } }
+        BitReader { bytes, at: if BACKWARDS { (8 * start + 7).wrapping_sub(64) } else { 8 * start } }
     }
 
     #[inline(always)]
     pub fn peek(&self) -> u64 {
-        let first = if BACKWARDS { -8 - (self.at >> 3) } else { self.at >> 3 } as usize;
-        let word = match self.bytes.array_windows().nth(first) {
-            Some(&word) => u64::from_le_bytes(word),
-            None => word_at_edge(self.bytes, first),
+        let word = match self.next_bytes() {
+            Some(word) => word,
+            None if BACKWARDS => word_at_edge(self.bytes, (self.at as isize >> 3) as usize).swap_bytes(),
+            None => word_at_edge(self.bytes, self.at / 8),
         };
-        (if BACKWARDS { word.swap_bytes() } else { word }) >> (self.at & 7)
+        word >> self.bits_taken()
+    }
+
+    /// The next eight bytes, unless an end is near. The reader has taken [`bits_taken`](Self::bits_taken) of them.
+    #[inline(always)]
+    pub fn next_bytes(&self) -> Option<u64> {
+        let bytes = self.bytes.get(self.at / 8..self.at / 8 + 8)?.try_into().expect("they are eight");
+        Some(if BACKWARDS { u64::from_be_bytes(bytes) } else { u64::from_le_bytes(bytes) })
+    }
+
+    #[inline(always)]
+    pub fn bits_taken(&self) -> usize {
+        if BACKWARDS { !self.at % 8 } else { self.at % 8 }
     }
 
     #[inline(always)]
     pub fn skip(&mut self, width: u32) {
-        self.at += width as isize;
+        self.at = if BACKWARDS { self.at.wrapping_sub(width as usize) } else { self.at + width as usize };
     }
 
     #[inline(always)]
@@ -74,11 +85,19 @@ impl<'a, const BACKWARDS: bool> BitReader<'a, BACKWARDS> {
     }
 }
 
+impl<'a> BitReader<'a, true> {
+    /// Tells the compiler that `other` reads the same bytes, which saves two registers.
+    #[inline(always)]
+    pub fn share_bytes(&mut self, other: &BitReader<'a>) {
+        self.bytes = other.bytes;
+    }
+}
+
 impl BitReader<'_> {
     /// The first byte of which it has taken nothing.
     #[inline(always)]
     pub fn next_byte(&self) -> usize {
-        (self.at as usize).div_ceil(8)
+        self.at.div_ceil(8)
     }
 }
 
@@ -86,8 +105,28 @@ impl BitReader<'_> {
 #[inline(never)]
 fn word_at_edge(bytes: &[u8], first: usize) -> u64 {
     (0..8)
-        .rev()
-        .fold(0, |word, at| word << 8 | bytes.get(first.wrapping_add(at)).map_or(0, |&byte| u64::from(byte)))
+        .rfold(0, |word, at| word << 8 | bytes.get(first.wrapping_add(at)).map_or(0, |&byte| u64::from(byte)))
+}
+
+/// The `N` bytes from `start` on. Those past the end are zeros, and `spare` then holds them all.
+#[inline(always)]
+pub fn window<'a, const N: usize>(
+    bytes: &'a [u8],
+    start: usize,
+    spare: &'a mut Option<[u8; N]>,
+) -> &'a [u8; N] {
+    match bytes.get(start..start + N) {
+        Some(window) => window.try_into().expect("they are so many"),
+        None => pad(bytes.get(start..).unwrap_or_default(), spare),
+    }
+}
+
+#[cold]
+#[inline(never)]
+fn pad<'a, const N: usize>(rest: &[u8], spare: &'a mut Option<[u8; N]>) -> &'a [u8; N] {
+    let padded = spare.insert([0; N]);
+    padded[..rest.len()].copy_from_slice(rest);
+    padded
 }
 
 /// `width` is at most 32.

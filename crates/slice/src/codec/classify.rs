@@ -9,21 +9,22 @@ use fearless_simd::prelude::*;
 use fearless_simd::{f32x16, i32x16, mask32x16, u32x8, u32x16};
 
 use super::PIECE_PACKETS;
+use super::codes::{HASH_BITS, HASH_FACTOR};
 use super::fields::{Field, numbers_bits};
 use super::head::LEAST_USUAL_UNIT;
 use super::symbols::{Parts, clocks, shape};
 use super::vectors::{self, four_columns};
 use crate::Sorted;
 
-type Vector<S> = u32x16<S>;
-const WIDTH: usize = 16;
+pub type Vector<S> = u32x16<S>;
+pub const WIDTH: usize = 16;
 
 /// A block is worked off once it has so many packets, so that it stays in the first-level cache.
 pub const ENOUGH_PACKETS: usize = 192;
 /// The first packet needs a slot before it.
 pub const FIRST_SLOT: usize = WIDTH;
 /// Vectors reach past the last packet. An odd number of them puts the columns into different cache sets.
-const SLOTS: usize = FIRST_SLOT + ENOUGH_PACKETS + PIECE_PACKETS + 4 * WIDTH;
+pub const SLOTS: usize = FIRST_SLOT + ENOUGH_PACKETS + PIECE_PACKETS + 4 * WIDTH;
 
 type Column = [u32; SLOTS];
 
@@ -48,10 +49,16 @@ pub struct Part<const N: usize> {
     pub symbols: Column,
     /// The raw bits of all fields, if they fit.
     pub raws: Column,
+    /// Of the symbols.
+    pub hashes: Column,
+    /// `words.rs` fills these.
+    pub words: Column,
+    pub bits: Column,
+    pub widths: Column,
 }
 
 #[inline(always)]
-fn load<S: Simd>(simd: S, column: &Column, slot: usize) -> Vector<S> {
+pub fn load<S: Simd>(simd: S, column: &Column, slot: usize) -> Vector<S> {
     Vector::from_slice(simd, &column[slot..slot + WIDTH])
 }
 
@@ -179,9 +186,12 @@ impl Block {
         }
         add!(LEN);
         // Most vectors have nothing in these fields, and a first class adds nothing to the symbol.
-        let jump = part.change(simd, END, slot) - len;
-        if jump.simd_ne(0).any_true() {
-            add!(END, jump);
+        let growth = part.change(simd, END, slot);
+        if growth.simd_ne(len).any_true() {
+            let is_len_scaled = (coded.symbols - SCALED_LENS.start).simd_lt(SCALED_LENS.len() as u32);
+            let jump = (is_len_scaled & growth.simd_ne(len)).select(Vector::splat(simd, UNFIT), growth - len);
+            let numbers = [[jump, growth], [growth, unit.count(growth)]];
+            coded.add::<{ FIELDS[END].len() }>(FIELDS[END], const { numbers_bits(&FIELDS, END) }, numbers);
         }
         add!(ACK);
         add!(WINDOW);
@@ -309,6 +319,8 @@ impl<S: Simd> Coded<S> {
     #[inline(always)]
     fn store<const N: usize>(self, part: &mut Part<N>, slot: usize) {
         self.symbols.store_slice(&mut part.symbols[slot..slot + WIDTH]);
+        ((self.symbols * HASH_FACTOR) >> (u32::BITS - HASH_BITS))
+            .store_slice(&mut part.hashes[slot..slot + WIDTH]);
         self.raws.store_slice(&mut part.raws[slot..slot + WIDTH]);
     }
 }

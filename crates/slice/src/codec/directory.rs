@@ -5,7 +5,8 @@ use crosstap_packet::{FlowKey, KeyWords, Row};
 use fearless_simd::{Level, dispatch};
 
 use super::bits::{BitReader, BitWriter, read_varint, write_varint};
-use super::fields::{Field, Record, SAME, ZERO, value};
+use super::fields::{Record, value};
+use super::keys::{KEY_ROOM, KeyCoder};
 use super::{PIECE_PACKETS, SliceError, VERSION};
 
 /// A piece's packets, its bytes less [`USUAL_PACKET_BYTES`] for each, and its time less the previous entry's. The last
@@ -17,20 +18,8 @@ const SIZES: Record<3> = Record::new([
 ]);
 const USUAL_PACKET_BYTES: u32 = 2;
 
-/// An address's word, XOR the same word in the previous entry.
-const PREFIX: Field = &[ZERO, value(0, 18), value(0, 24), value(0, 32)];
-const PORT: Field = &[value(443, 0), value(80, 0), SAME, value(0, 16)];
-const V4_ENDPOINT: Record<2> = Record::new([PREFIX, PORT]);
-/// The lower half of an address is random or small, so it is stored as it is.
-const V6_ENDPOINT: Record<5> = Record::new([
-    PREFIX,
-    PREFIX,
-    &[ZERO, value(0, 32)],
-    &[value(0, 8), value(0, 16), value(0, 24), value(0, 32)],
-    PORT,
-]);
-/// No entry is longer.
-const ENTRY_ROOM: usize = 48;
+/// No entry's sizes are longer.
+const SIZES_ROOM: usize = 8;
 
 /// Some of one key's packets, which decode without any others.
 #[derive(Clone, Copy, Default)]
@@ -63,117 +52,69 @@ impl Piece {
 pub fn check(bytes: &[u8]) -> Result<u32, SliceError> {
     dispatch!(Level::new(), _ => {
         let mut packets = 0u64;
-        read_entries(bytes, #[inline(always)] |_, piece| packets += u64::from(piece.packets))?;
+        walk::<false>(bytes, #[inline(always)] |_, piece| packets += u64::from(piece.packets))?;
         packets.try_into().map_err(|_| SliceError::Malformed)
     })
 }
 
 /// Shows `take` each piece and its key, up to any that is malformed.
 #[inline(always)]
-pub fn read_entries(bytes: &[u8], mut take: impl FnMut(FlowKey, Piece)) -> Result<(), SliceError> {
+pub fn read_entries(bytes: &[u8], take: impl FnMut(FlowKey, Piece)) -> Result<(), SliceError> {
+    walk::<true>(bytes, take)
+}
+
+/// Unless it `READS_KEYS`, they are all zeros.
+#[inline(always)]
+fn walk<const READS_KEYS: bool>(
+    bytes: &[u8],
+    mut take: impl FnMut(FlowKey, Piece),
+) -> Result<(), SliceError> {
     match *bytes.first().ok_or(SliceError::Malformed)? {
         VERSION => {}
         other => return Err(SliceError::Version(other)),
     }
     let mut start = 1;
     let (v4_pieces, v6_pieces) = (read_varint(bytes, &mut start), read_varint(bytes, &mut start));
-    let directory_bytes = read_varint(bytes, &mut start) as usize;
-    let pieces_start = start + directory_bytes;
-    if pieces_start > bytes.len() || u32::try_from(bytes.len()).is_err() {
+    let (sizes_bytes, keys_bytes) = (read_varint(bytes, &mut start), read_varint(bytes, &mut start));
+    let directory_bytes = sizes_bytes as usize + keys_bytes as usize;
+    if start + directory_bytes > bytes.len() || u32::try_from(bytes.len()).is_err() {
         return Err(SliceError::Malformed);
     }
-    let mut reader =
-        Reader { bits: BitReader::new(bytes, start), next_start: pieces_start, end: bytes.len() };
-    let mut last = Last::default();
+    let (end, mut key_start) = (bytes.len() - directory_bytes, bytes.len() - keys_bytes as usize);
+    let mut sizes = Sizes { bits: BitReader::new(bytes, end), unclaimed: start..end, time: 0 };
+    let (mut v4_keys, mut v6_keys) = (KeyCoder::default(), KeyCoder::default());
     for _ in 0..v4_pieces {
-        let piece = reader.piece(&mut last)?;
-        take(FlowKey::V4(reader.key(&mut last)), piece);
+        let piece = sizes.next()?;
+        take(FlowKey::V4(if READS_KEYS { v4_keys.read(bytes, &mut key_start) } else { [0; _] }), piece);
     }
-    last = Last::default();
+    sizes.time = 0;
     for _ in 0..v6_pieces {
-        let piece = reader.piece(&mut last)?;
-        take(FlowKey::V6(reader.key(&mut last)), piece);
+        let piece = sizes.next()?;
+        take(FlowKey::V6(if READS_KEYS { v6_keys.read(bytes, &mut key_start) } else { [0; _] }), piece);
     }
-    let adds_up = reader.bits.next_byte() == pieces_start && reader.next_start == reader.end;
+    let adds_up = sizes.bits.next_byte() == end + sizes_bytes as usize && sizes.unclaimed.is_empty();
     if adds_up { Ok(()) } else { Err(SliceError::Malformed) }
 }
 
-/// The previous entry of the same IP version.
-#[derive(Default)]
-struct Last {
-    time: u32,
-    endpoints: [Endpoint; 2],
-}
-
-#[derive(Clone, Copy, Default)]
-struct Endpoint {
-    /// IPv4 has only the first.
-    words: [u32; 4],
-    port: u32,
-}
-
-impl Endpoint {
-    const V4_BYTES: usize = 6;
-
-    /// Becomes the endpoint in these `bytes`, which are half of a key.
-    #[inline(always)]
-    fn write_next(&mut self, out: &mut BitWriter, bytes: &[u8]) {
-        let (words, port) = bytes.as_chunks();
-        let word = |at: usize| words.get(at).map_or(0, |&word| u32::from_be_bytes(word));
-        let (words @ [a, b, c, d], port) =
-            ([word(0), word(1), word(2), word(3)], u16::from_be_bytes([port[0], port[1]]).into());
-        if bytes.len() == Endpoint::V4_BYTES {
-            V4_ENDPOINT.write(out, [a ^ self.words[0], port], [0, self.port]);
-        } else {
-            V6_ENDPOINT.write(
-                out,
-                [a ^ self.words[0], b ^ self.words[1], c, d, port],
-                [0, 0, 0, 0, self.port],
-            );
-        }
-        *self = Endpoint { words, port };
-    }
-
-    #[inline(always)]
-    fn read_next(&mut self, bits: &mut BitReader, bytes: &mut [u8]) {
-        let [a, b, c, d, port] = if bytes.len() == Endpoint::V4_BYTES {
-            let [a, port] = V4_ENDPOINT.read(bits, [0, self.port]);
-            [a, 0, 0, 0, port]
-        } else {
-            V6_ENDPOINT.read(bits, [0, 0, 0, 0, self.port])
-        };
-        *self = Endpoint { words: [a ^ self.words[0], b ^ self.words[1], c, d], port };
-        let (words, port_bytes) = bytes.as_chunks_mut();
-        words.iter_mut().zip(self.words).for_each(|(bytes, word)| *bytes = word.to_be_bytes());
-        port_bytes.copy_from_slice(&(port as u16).to_be_bytes());
-    }
-}
-
-struct Reader<'a> {
+struct Sizes<'a> {
     bits: BitReader<'a>,
     /// The bytes that no piece has claimed yet.
-    next_start: usize,
-    end: usize,
+    unclaimed: std::ops::Range<usize>,
+    /// That of the previous piece of the same IP version.
+    time: u32,
 }
 
-impl Reader<'_> {
+impl Sizes<'_> {
     #[inline(always)]
-    fn piece(&mut self, last: &mut Last) -> Result<Piece, SliceError> {
+    fn next(&mut self) -> Result<Piece, SliceError> {
         let [packets, bytes, pause] = SIZES.read(&mut self.bits, [0; _]);
-        last.time = (last.time + pause) & Row::TIME;
+        self.time = (self.time + pause) & Row::TIME;
         let bytes = bytes.wrapping_add(USUAL_PACKET_BYTES * packets) as u16;
-        let piece = Piece { start: self.next_start as u32, bytes, packets: packets as u16, time: last.time };
-        self.next_start += usize::from(bytes);
-        let is_sound = self.next_start <= self.end && piece.can_hold_its_packets();
+        let piece =
+            Piece { start: self.unclaimed.start as u32, bytes, packets: packets as u16, time: self.time };
+        self.unclaimed.start += usize::from(bytes);
+        let is_sound = self.unclaimed.start <= self.unclaimed.end && piece.can_hold_its_packets();
         if is_sound { Ok(piece) } else { Err(SliceError::Malformed) }
-    }
-
-    #[inline(always)]
-    fn key<const LEN: usize>(&mut self, last: &mut Last) -> [u8; LEN] {
-        let mut key = [0; LEN];
-        last.endpoints[0].read_next(&mut self.bits, &mut key[..LEN / 2]);
-        last.endpoints[1].read_next(&mut self.bits, &mut key[LEN / 2..]);
-        key
     }
 }
 
@@ -182,7 +123,8 @@ impl Reader<'_> {
 pub struct Assembler {
     /// IPv4 and IPv6.
     families: [Family; 2],
-    directory: Vec<u8>,
+    sizes: Vec<u8>,
+    keys: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -217,41 +159,51 @@ impl Assembler {
     /// Returns the slice, and is ready for another.
     #[inline(always)]
     pub fn finish(&mut self, keys: &[KeyWords]) -> Bytes {
-        let Assembler { families: [v4, v6], directory } = self;
-        grow(directory, ENTRY_ROOM * (v4.pieces.len() + v6.pieces.len() + 1));
-        let (mut out, mut last) = (BitWriter::new(directory), Last::default());
-        for (key, piece) in &v4.pieces {
-            write_entry(&mut out, &mut last, &keys[*key as usize].v4(), piece);
+        let Assembler { families: [v4, v6], sizes, keys: coded_keys } = self;
+        let entries = v4.pieces.len() + v6.pieces.len() + 1;
+        grow(sizes, SIZES_ROOM * entries);
+        grow(coded_keys, KEY_ROOM * entries);
+        let (mut out, mut keys_bytes) = (BitWriter::new(sizes), 0);
+        v4.write_sizes(&mut out);
+        v6.write_sizes(&mut out);
+        let (sizes_bytes, mut v4_keys, mut v6_keys) =
+            (out.finish(), KeyCoder::default(), KeyCoder::default());
+        for &(key, _) in &v4.pieces {
+            let room = coded_keys[keys_bytes..].first_chunk_mut().expect("it has grown");
+            keys_bytes += v4_keys.write(room, &keys[key as usize].v4());
         }
-        last = Last::default();
-        for (key, piece) in &v6.pieces {
-            write_entry(&mut out, &mut last, keys[*key as usize].v6().expect("it is in that list"), piece);
+        for &(key, _) in &v6.pieces {
+            let room = coded_keys[keys_bytes..].first_chunk_mut().expect("it has grown");
+            keys_bytes += v6_keys.write(room, keys[key as usize].v6().expect("it is in that list"));
         }
-        let directory_bytes = out.finish();
 
-        // The version and three varints take at most 16 bytes.
-        let mut slice = Vec::with_capacity(16 + directory_bytes + v4.len + v6.len);
+        // The version and four varints take at most 21 bytes.
+        let mut slice = Vec::with_capacity(21 + sizes_bytes + keys_bytes + v4.len + v6.len);
         assert!(u32::try_from(slice.capacity()).is_ok(), "one shard's packets in one step must fit in 4 GiB");
-        for number in [VERSION.into(), v4.pieces.len(), v6.pieces.len(), directory_bytes] {
+        for number in [VERSION.into(), v4.pieces.len(), v6.pieces.len(), sizes_bytes, keys_bytes] {
             write_varint(&mut slice, number as u32);
         }
-        slice.extend_from_slice(&directory[..directory_bytes]);
         for Family { pieces, bytes, len } in [v4, v6] {
             slice.extend_from_slice(&bytes[..std::mem::take(len)]);
             pieces.clear();
         }
+        slice.extend_from_slice(&sizes[..sizes_bytes]);
+        slice.extend_from_slice(&coded_keys[..keys_bytes]);
         slice.into()
     }
 }
 
-#[inline(always)]
-fn write_entry<const LEN: usize>(out: &mut BitWriter, last: &mut Last, key: &[u8; LEN], piece: &Piece) {
-    let packets = u32::from(piece.packets);
-    let bytes = u32::from(piece.bytes).wrapping_sub(USUAL_PACKET_BYTES * packets) & 0xffff;
-    let pause = piece.time.wrapping_sub(std::mem::replace(&mut last.time, piece.time)) & Row::TIME;
-    SIZES.write(out, [packets, bytes, pause], [0; _]);
-    last.endpoints[0].write_next(out, &key[..LEN / 2]);
-    last.endpoints[1].write_next(out, &key[LEN / 2..]);
+impl Family {
+    #[inline(always)]
+    fn write_sizes(&self, out: &mut BitWriter) {
+        let mut time = 0;
+        for (_, piece) in &self.pieces {
+            let packets = u32::from(piece.packets);
+            let bytes = u32::from(piece.bytes).wrapping_sub(USUAL_PACKET_BYTES * packets) & 0xffff;
+            let pause = piece.time.wrapping_sub(std::mem::replace(&mut time, piece.time)) & Row::TIME;
+            SIZES.write(out, [packets, bytes, pause], [0; _]);
+        }
+    }
 }
 
 #[inline(always)]

@@ -13,7 +13,7 @@ macro_rules! unrolled {
     };
     ($at:ident, $count:tt, $body:block, $($each:literal)*) => {{
         const { assert!($count <= 16) };
-        $(if const { $each < $count } {
+        $(#[allow(unused_assignments)] if const { $each < $count } {
             let $at: usize = const { $each % $count };
             $body
         })*

@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_packet::{FlowKey, Segment, Side};
 use fearless_simd::{Level, Simd, dispatch};
 
-use super::decode::{Decoder, Sink, Stretch, decode_lone};
+use super::decode::{Decoder, Sink, Stretch};
 use super::directory::{Piece, read_entries};
 use super::symbols::{Parts, clocks};
 use super::{MAX_STEP_US, PIECE_PACKETS};
@@ -65,14 +65,6 @@ impl From<Range<u64>> for Step {
     }
 }
 
-/// The segment of a piece that has only one.
-#[inline(always)]
-pub fn lone_segment(slice: &[u8], piece: &Piece, step: Step) -> Segment {
-    let (mut packet, sender) = decode_lone(slice, piece);
-    packet.clocks[clocks::TIME] = packet.clocks[clocks::TIME].min(step.last);
-    packet.segment(sender, step.start_us)
-}
-
 #[derive(Default)]
 pub struct SegmentSink {
     packets: Vec<(Parts, Side)>,
@@ -84,7 +76,6 @@ const PLACE_BITS: u32 = PIECE_PACKETS.ilog2();
 
 impl SegmentSink {
     /// A piece's segments in the tap's order. None is earlier than the piece, unless that is beyond the step.
-    #[inline(always)]
     pub fn decode(
         &mut self,
         level: Level,
@@ -93,17 +84,6 @@ impl SegmentSink {
         piece: &Piece,
         step: Step,
     ) -> impl Iterator<Item = Segment> + use<'_> {
-        self.fill(level, decoder, slice, piece, step);
-        self.order.iter().map({
-            let packets = &self.packets[..];
-            move |&order| {
-                let (packet, sender) = &packets[order as usize % PIECE_PACKETS];
-                packet.segment(*sender, step.start_us)
-            }
-        })
-    }
-
-    fn fill(&mut self, level: Level, decoder: &mut Decoder, slice: &[u8], piece: &Piece, step: Step) {
         self.packets.clear();
         self.order.clear();
         dispatch!(level, simd => decoder.decode(simd, slice, piece, self));
@@ -114,6 +94,8 @@ impl SegmentSink {
                 | place
         }));
         self.order.sort_unstable();
+        let packets = self.order.iter().map(|&order| &self.packets[order as usize % PIECE_PACKETS]);
+        packets.map(move |(packet, sender)| packet.segment(*sender, step.start_us))
     }
 }
 

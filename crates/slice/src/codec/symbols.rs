@@ -20,7 +20,8 @@ pub mod shape {
     use super::*;
 
     pub const LEN: usize = 0;
-    /// The sequence number plus the length. It is expected to grow by the length.
+    /// The sequence number plus the length. Its classes of values are special: they hold its change less the
+    /// length, and only the first goes with a scaled length.
     pub const END: usize = 1;
     pub const ACK: usize = 2;
     /// The window, with the TTL in the highest byte.
@@ -58,7 +59,7 @@ pub mod shape {
     #[rustfmt::skip]
     pub const FIELDS: [Field; 8] = [
         &[ZERO, value(1, 0).scaled(), value(2, 5).scaled(), value(1, 9), value(513, 10), value(0, 16), value(0, 32)],
-        &[SAME, change(1, 0), change(1, 0).scaled(), near(7).scaled(), near(13), near(18), change(0, 32)],
+        &[ZERO, value(1, 0), change(2, 0).scaled(), near(3).scaled(), near(8).scaled(), near(13), near(18), change(0, 32)],
         &[
             SAME, change(1, 0).scaled(), change(2, 0).scaled(), change(1, 0), change(3, 5).scaled(), change(2, 9),
             change(514, 10), change(1538, 11), change(0, 17), change(0, 32),
@@ -75,6 +76,9 @@ pub mod shape {
             value(0, 32),
         ],
     ];
+
+    /// The numbers of the length's scaled classes.
+    pub const SCALED_LENS: std::ops::Range<u32> = 1..3;
 
     /// How many kinds of shapes there are.
     pub const KINDS: usize = 4;
@@ -134,10 +138,31 @@ fn number(fields: &[Field], symbol: u32, at: usize) -> usize {
 /// A symbol's classes. A number that no class has stands for the last.
 #[inline(always)]
 pub fn classes<const N: usize>(fields: &[Field; N], symbol: u32) -> [Class; N] {
-    std::array::from_fn(|at| fields[at][number(fields, symbol, at).min(fields[at].len() - 1)])
+    let mut classes = [ZERO; N];
+    unrolled!(for at in 0..N {
+        classes[at] = fields[at][number(fields, symbol, at).min(fields[at].len() - 1)];
+    });
+    classes
 }
 
 impl Parts {
+    /// Of a `segment` whose time counts from the start of its step.
+    #[inline(always)]
+    pub fn new(segment: &Segment) -> Parts {
+        let &Segment { seq, ack, ts_val, ts_ecr, len, sack_start, sack_end, marks, .. } = segment;
+        let window = u32::from(segment.window) | u32::from(segment.ttl) << shape::TTL_SHIFT;
+        let control =
+            u32::from(segment.flags.0) | shape::mark(marks) | u32::from(segment.mss) << shape::MSS_SHIFT;
+        let (hole, block) = (
+            sack_start.wrapping_sub(ack * u32::from(marks.any(Marks::SACK))),
+            sack_end.wrapping_sub(sack_start),
+        );
+        Parts {
+            shape: [len, seq.wrapping_add(len), ack, window, segment.ip_id.into(), control, hole, block],
+            clocks: [segment.time_us as u32, ts_val, ts_ecr, 0],
+        }
+    }
+
     #[inline(always)]
     pub fn segment(&self, sender: Side, step_start_us: u64) -> Segment {
         let [len, end, ack, window, ip_id, control, hole, block] = self.shape;

@@ -3,19 +3,16 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use crosstap_packet::{Packet, Side};
+use crosstap_packet::{Packet, Segment, Side};
 use fearless_simd::{Level, Simd, dispatch};
 
-use super::bits::{BitWriter, low_bits};
-use super::classify::{Block, ENOUGH_PACKETS, FIRST_SLOT, Part};
-use super::codes::{
-    CONTEXTS, FIRST_SUMMARY, Listing, NUMBERS, UNLISTED, WRITE_TABLES, WriteTable, WriteTables, hash,
-};
+use super::bits::BitWriter;
+use super::classify::{Block, ENOUGH_PACKETS, FIRST_SLOT};
 use super::directory::{Assembler, Piece};
-use super::fields::{Field, numbers_bits};
 use super::head::Head;
-use super::symbols::{classes, clocks, shape};
-use super::{MAX_STEP_US, PIECE_PACKETS};
+use super::symbols::clocks;
+use super::write_tables::WRITE_TABLES;
+use super::{MAX_STEP_US, PIECE_PACKETS, lone};
 use crate::{Sorted, Sorter};
 
 /// Encodes single slices, for callers that do their own batching.
@@ -56,11 +53,10 @@ struct Planned {
 }
 
 impl Planned {
-    /// A bit for each lane that has more than so many `packets`.
+    /// A bit for each lane that has packets.
     #[inline(always)]
-    fn lanes_over(&self, packets: u32) -> u64 {
-        (0..Sorted::LANES)
-            .fold(0, |all, lane| all | u64::from(self.bounds[lane + 1] - self.bounds[lane] > packets) << lane)
+    fn lanes(&self) -> u64 {
+        (0..Sorted::LANES).fold(0, |all, lane| all | u64::from(!self.slots(lane).is_empty()) << lane)
     }
 
     #[inline(always)]
@@ -73,11 +69,16 @@ impl Planned {
         let slots = self.slots(lane);
         Head {
             first: block.packet(slots.start),
-            sender: if lane.is_multiple_of(2) { Side::Low } else { Side::High },
+            sender: sender(lane),
             unit: block.units[slots.start] * u32::from(slots.len() > 1),
             rest: self.bounds[Sorted::LANES] - slots.end as u32,
         }
     }
+}
+
+#[inline(always)]
+fn sender(lane: usize) -> Side {
+    if lane.is_multiple_of(2) { Side::Low } else { Side::High }
 }
 
 impl Default for SliceWriter {
@@ -106,7 +107,9 @@ impl SliceWriter {
     pub fn write_observed(&mut self, sorted: &Sorted, mut observer: Option<Observer>) -> Bytes {
         let (mut run, mut row) = (0, 0);
         while let Some(&ends) = sorted.ends.get(run) {
-            if (ends[Sorted::LANES - 1] - row) as usize <= PIECE_PACKETS {
+            if ends[Sorted::LANES - 1] - row == 1 {
+                run = dispatch!(self.level, _ => self.write_lone_runs(sorted, run, row));
+            } else if (ends[Sorted::LANES - 1] - row) as usize <= PIECE_PACKETS {
                 run = dispatch!(self.level, simd => self.load_whole_runs(simd, sorted, run, row));
                 self.write_block(sorted, &mut observer);
             } else {
@@ -122,6 +125,20 @@ impl SliceWriter {
             row = sorted.ends[run - 1][Sorted::LANES - 1];
         }
         dispatch!(self.level, _ => self.assembler.finish(sorted.keys))
+    }
+
+    /// Writes the runs of single packets from this one on, as in a flood of SYNs. Returns the next.
+    #[inline(always)]
+    fn write_lone_runs(&mut self, sorted: &Sorted, mut run: usize, mut row: u32) -> usize {
+        while let Some(&[a, b, c, end]) = sorted.ends.get(run)
+            && end - row == 1
+        {
+            let (own, empty_lanes) = (&sorted.rows[row as usize], (end - a) + (end - b) + (end - c));
+            let segment = own.segment(&sorted.extra(own).0, 0, sender(empty_lanes as usize));
+            write_lone(&mut self.assembler, sorted, run as u32, &segment);
+            (run, row) = (run + 1, end);
+        }
+        run
     }
 
     /// Fills the block with runs that need no cutting, from this one on. Returns the next.
@@ -176,6 +193,7 @@ impl SliceWriter {
                 );
             }
         }
+        dispatch!(self.level, simd => self.look_up(simd));
         dispatch!(self.level, _ => self.write_pieces(sorted));
         self.planned.clear();
     }
@@ -184,10 +202,6 @@ impl SliceWriter {
     fn classify<S: Simd>(&mut self, simd: S) {
         let end = self.planned.last().expect("a block has a piece").bounds[Sorted::LANES] as usize;
         self.long_lanes.clear();
-        // A flood of SYNs has only heads.
-        if end - FIRST_SLOT == self.planned.len() {
-            return;
-        }
         // Each lane is listed and then kept or overwritten, which needs no branch.
         self.long_lanes.resize(Sorted::LANES * self.planned.len(), 0..0);
         let mut count = 0;
@@ -205,14 +219,32 @@ impl SliceWriter {
     }
 
     #[inline(always)]
+    fn look_up<S: Simd>(&mut self, simd: S) {
+        let mut end = 0;
+        for slots in &self.long_lanes {
+            let head = Head { first: self.block.packet(slots.start), ..Head::default() };
+            self.block.mark_head(slots.start, head.summary());
+            self.block.mark_head(slots.end, 0);
+            end = slots.end + 1;
+        }
+        self.block.look_up(simd, &WRITE_TABLES, end);
+    }
+
+    #[inline(always)]
     fn write_pieces(&mut self, sorted: &Sorted) {
-        let (block, tables) = (&*self.block, &**WRITE_TABLES);
+        let block = &*self.block;
         for piece in &self.planned {
+            let packets = (piece.bounds[Sorted::LANES] - piece.bounds[0]) as u16;
+            if packets == 1 {
+                let (packet, lane) = (block.packet(piece.bounds[0] as usize), piece.lanes().trailing_zeros());
+                write_lone(&mut self.assembler, sorted, piece.key, &packet.segment(sender(lane as usize), 0));
+                continue;
+            }
             let room = self.assembler.room(&sorted.keys[piece.key as usize]);
             // Turning them round reads whole words, up to one before their start.
             let turned = &mut self.clocks[..Assembler::PIECE_ROOM];
             let (mut front, mut back) = (BitWriter::new(room), BitWriter::new(&mut turned[TURNED_BYTES..]));
-            let (lanes, mut time, mut previous) = (piece.lanes_over(0), u32::MAX, None);
+            let (lanes, mut time, mut previous) = (piece.lanes(), u32::MAX, None);
             for lane in 0..Sorted::LANES {
                 let first = block.packet(piece.slots(lane).start).clocks[clocks::TIME];
                 time =
@@ -223,13 +255,8 @@ impl SliceWriter {
                 head.write(&mut front, previous.as_ref(), time);
                 previous = Some(head);
                 if slots.len() > 1 {
-                    write_later(
-                        tables,
-                        block,
-                        head.summary(),
-                        slots.start + 1..slots.end,
-                        [&mut front, &mut back],
-                    );
+                    block.write_shapes(&mut front, slots.start + 1..slots.end);
+                    block.write_clocks(&mut back, slots.start + 1..slots.end);
                 }
             }
             let (front, back) = (front.finish(), back.finish());
@@ -240,7 +267,6 @@ impl SliceWriter {
                     word[TURNED_BYTES - 1 - at]
                 }));
             }
-            let packets = (piece.bounds[Sorted::LANES] - piece.bounds[0]) as u16;
             self.assembler.add(
                 sorted.keys,
                 piece.key,
@@ -250,112 +276,15 @@ impl SliceWriter {
     }
 }
 
+/// The time of the `segment` counts from the start of its step.
+#[inline(always)]
+fn write_lone(assembler: &mut Assembler, sorted: &Sorted, key: u32, segment: &Segment) {
+    let bytes = lone::write(assembler.room(&sorted.keys[key as usize]), segment) as u16;
+    assembler.add(sorted.keys, key, Piece { start: 0, bytes, packets: 1, time: segment.time_us as u32 });
+}
+
 /// So many of the clocks' bytes are turned round at once.
 const TURNED_BYTES: usize = 64;
-
-/// Writes the shapes and the clocks of a lane's packets after its first.
-#[inline(always)]
-fn write_later(
-    tables: &WriteTables,
-    block: &Block,
-    summary: usize,
-    slots: Range<usize>,
-    [front, back]: [&mut BitWriter; 2],
-) {
-    let mut shape_context = tables.shapes.listings[FIRST_SUMMARY + summary].next;
-    let mut clocks_contexts = tables.clocks.listings[FIRST_SUMMARY + summary].next;
-    assert!(slots.end <= block.units.len());
-    for slot in slots {
-        let shape = write_part(
-            front,
-            &tables.shapes,
-            shape_context,
-            &block.shapes,
-            slot,
-            #[inline(always)]
-            || unlisted_shape(block, slot),
-        );
-        let context = clocks_contexts.wrapping_shr(shape.kind_shift);
-        let clocks = write_part(
-            back,
-            &tables.clocks,
-            context,
-            &block.clocks,
-            slot,
-            #[inline(always)]
-            || unlisted_clocks(block, slot),
-        );
-        (shape_context, clocks_contexts) = (shape.next, clocks.next);
-    }
-}
-
-/// A symbol that is not listed and then each field's raw bits, with their widths.
-type Unlisted<const N: usize> = ((u32, u32), [(u32, u32); N]);
-
-#[inline(always)]
-fn write_part<'a, const N: usize>(
-    out: &mut BitWriter,
-    table: &'a WriteTable,
-    context: u32,
-    part: &Part<N>,
-    slot: usize,
-    unlisted: impl FnOnce() -> Unlisted<N>,
-) -> &'a Listing {
-    let (symbol, context) = (part.symbols[slot], context as usize % CONTEXTS);
-    let listing = &table.listings[usize::from(table.numbers[hash(symbol)]) % NUMBERS];
-    if listing.symbol == symbol {
-        let word = listing.words[context];
-        out.put(
-            u64::from(word >> 8) | u64::from(part.raws[slot]).wrapping_shl(word),
-            (word & 0xff) + listing.raw_bits,
-        );
-        return listing;
-    }
-    std::hint::cold_path();
-    let (word, (symbol, raws)) = (table.listings[UNLISTED].words[context], unlisted());
-    out.put(u64::from(word >> 8) | u64::from(symbol.0).wrapping_shl(word), (word & 0xff) + symbol.1);
-    for (raw, width) in raws {
-        out.put(raw.into(), width);
-    }
-    &table.listings[UNLISTED]
-}
-
-#[cold]
-#[inline(never)]
-fn unlisted_shape(block: &Block, slot: usize) -> Unlisted<8> {
-    let (mut own, last, unit) =
-        (block.packet(slot).shape, block.packet(slot - 1).shape, block.units[slot].max(1));
-    own[shape::END] = own[shape::END].wrapping_sub(own[shape::LEN]);
-    let scale = |bytes: u32| (bytes as i32 / unit as i32) as u32;
-    unlisted(&shape::FIELDS, block.shapes.symbols[slot], [own, last, shape::LASTING], scale)
-}
-
-#[cold]
-#[inline(never)]
-fn unlisted_clocks(block: &Block, slot: usize) -> Unlisted<4> {
-    let (own, last) = (block.packet(slot).clocks, block.packet(slot - 1).clocks);
-    let ticks = ((own[clocks::TIME] - last[clocks::TIME]) * clocks::TICKS_PER_US.0) >> clocks::TICKS_PER_US.1;
-    unlisted(&clocks::FIELDS, block.clocks.symbols[slot], [own, last, [0; _]], |change| {
-        change.wrapping_sub(ticks)
-    })
-}
-
-#[inline(always)]
-fn unlisted<const N: usize>(
-    fields: &[Field; N],
-    symbol: u32,
-    [own, last, lasting]: [[u32; N]; 3],
-    scale: impl Fn(u32) -> u32,
-) -> Unlisted<N> {
-    let classes = classes(fields, symbol);
-    let raws = std::array::from_fn(|at| {
-        let (class, width) = (classes[at], classes[at].width.into());
-        let number = own[at].wrapping_sub(last[at] & if class.is_change { u32::MAX } else { lasting[at] });
-        let number = if class.is_scaled { scale(number) } else { number };
-        (low_bits(number.wrapping_sub(class.base as u32).into(), width), width)
-    });
-    ((symbol, numbers_bits(fields, N)), raws)
-}
 
 /// A place among the sorted rows for each lane of a run.
 type Rows = [u32; Sorted::LANES];

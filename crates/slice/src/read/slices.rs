@@ -11,13 +11,13 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use super::groups::{Groups, Keys};
 use crate::Sorted;
-use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, lone_segment, read_entries};
+use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, read_entries, read_lone};
 
 /// A batch is handed over once it has so many slots or whole segments, so that it stays in the cache beside the tables.
 const ENOUGH_SLOTS: usize = SLOTS / 4;
 const ENOUGH_SEGMENTS: usize = 1024;
-/// How many keys ahead their pieces are fetched.
-const KEYS_AHEAD: usize = 4;
+/// How many pieces ahead their bytes are fetched.
+const PIECES_AHEAD: usize = 6;
 /// Covers the shapes of most pieces. The processor's own prefetcher takes over in a long one.
 const PREFETCH_BYTES: usize = 128;
 
@@ -27,6 +27,10 @@ pub struct StepReader {
     v4: Vec<([u8; 12], Listed)>,
     v6: Vec<([u8; 36], Listed)>,
     groups: Groups,
+    /// One IP version's pieces by key, and then by their [`place`](Listed::place).
+    by_key: Vec<Listed>,
+    /// For each key: where its pieces end there, and how many packets they have.
+    ends: Vec<(usize, usize)>,
     memory: Memory,
 }
 
@@ -35,14 +39,11 @@ struct Memory {
     decoder: Decoder,
     sink: SegmentSink,
     lanes: Vec<Lane>,
-    /// The pieces of the key in hand, in the order of their taps and then of their places in the slice.
-    pieces: Vec<Listed>,
-    /// Those of them that go on after the times that have just been added.
+    /// The pieces that go on after the times that have just been added.
     unfinished: Vec<Listed>,
-    lone_segments: [(TapId, Segment); SegmentBatch::FEWEST_IN_LANES],
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 struct Listed {
     piece: Piece,
     /// The number of its slice.
@@ -71,8 +72,8 @@ impl Default for StepReader {
 impl StepReader {
     /// Every `level` reads the same packets.
     pub fn new(level: Level) -> StepReader {
-        let (v4, v6, groups, memory) = Default::default();
-        StepReader { level, v4, v6, groups, memory }
+        let (v4, v6, groups, by_key, ends, memory) = Default::default();
+        StepReader { level, v4, v6, groups, by_key, ends, memory }
     }
 
     /// Gives `take` all packets of a step, a batch at a time. `slices` are in the order of their taps, which breaks ties in time.
@@ -88,7 +89,15 @@ impl StepReader {
 
     /// Not generic, so that it is compiled once for each instruction set.
     fn read_step(&mut self, step: Step, slices: &[(TapId, &[u8])], batch: &mut SegmentBatch, take: Take) {
-        let &mut StepReader { level, ref mut v4, ref mut v6, ref mut groups, ref mut memory } = self;
+        let &mut StepReader {
+            level,
+            ref mut v4,
+            ref mut v6,
+            ref mut groups,
+            ref mut by_key,
+            ref mut ends,
+            ref mut memory,
+        } = self;
         v4.clear();
         v6.clear();
         dispatch!(level, _ => for (&(_, bytes), slice) in slices.iter().zip(0..) {
@@ -101,9 +110,9 @@ impl StepReader {
         let mut filler = Filler { level, step, slices, batch, take, memory, slot: FIRST_SLOT, segments: 0 };
         // One IP version at a time, so that no branch depends on it.
         groups.find(v4.len(), Keys::Repeated, |piece| &v4[piece].0);
-        filler.add_keys(v4, groups, FlowKey::V4);
+        dispatch!(level, _ => filler.add_keys(v4, groups, by_key, ends, FlowKey::V4));
         groups.find(v6.len(), Keys::Repeated, |piece| &v6[piece].0);
-        filler.add_keys(v6, groups, FlowKey::V6);
+        dispatch!(level, _ => filler.add_keys(v6, groups, by_key, ends, FlowKey::V6));
         filler.hand_over();
     }
 
@@ -111,7 +120,11 @@ impl StepReader {
         fn bytes<T>(list: &Vec<T>) -> usize {
             list.capacity() * size_of::<T>()
         }
-        self.groups.memory_bytes() + bytes(&self.v4) + bytes(&self.v6) + bytes(&self.memory.pieces)
+        self.groups.memory_bytes()
+            + bytes(&self.v4)
+            + bytes(&self.v6)
+            + bytes(&self.by_key)
+            + bytes(&self.ends)
     }
 }
 
@@ -136,55 +149,85 @@ impl Filler<'_> {
         (self.slot, self.segments) = (FIRST_SLOT, 0);
     }
 
-    fn add_keys<K: Copy>(&mut self, list: &[(K, Listed)], groups: &Groups, flow_key: impl Fn(K) -> FlowKey) {
-        for group in 0..groups.len() {
-            for Listed { piece, slice } in groups.runs(group + KEYS_AHEAD).map(|piece| list[piece].1) {
-                let bytes = self.slices[slice as usize].1.as_ptr();
-                prefetch_bytes(bytes.wrapping_add(piece.start as usize), PREFETCH_BYTES);
-                prefetch(bytes.wrapping_add(piece.end() - 1));
-            }
-            self.memory.pieces.clear();
+    #[inline(always)]
+    fn add_keys<K: Copy>(
+        &mut self,
+        list: &[(K, Listed)],
+        groups: &Groups,
+        by_key: &mut Vec<Listed>,
+        ends: &mut Vec<(usize, usize)>,
+        flow_key: impl Fn(K) -> FlowKey,
+    ) {
+        by_key.resize(by_key.len().max(list.len()), Listed::default());
+        let (by_key, mut end) = (&mut by_key[..list.len()], 0);
+        ends.clear();
+        ends.extend((0..groups.len()).map(|group| {
             let mut packets = 0;
-            for listed in groups.runs(group).map(|piece| list[piece].1) {
-                self.memory.pieces.push(listed);
-                packets += usize::from(listed.piece.packets);
+            for listed in groups.runs(group).map(|piece| &list[piece].1) {
+                by_key[end] = *listed;
+                (end, packets) = (end + 1, packets + usize::from(listed.piece.packets));
             }
-            self.add_key(&flow_key(list[groups.first_run(group)].0), packets);
+            (end, packets)
+        }));
+        let mut start = 0;
+        for (group, &(end, packets)) in ends.iter().enumerate() {
+            let (pieces, key) = (&by_key[start..end], &list[groups.first_run(group)].0);
+            if packets < SegmentBatch::FEWEST_IN_LANES {
+                self.add_segments(pieces, packets);
+                self.batch.end_segments(&flow_key(*key), packets);
+            } else {
+                let ahead = by_key.get(start + PIECES_AHEAD..).unwrap_or_default();
+                self.add_key(&flow_key(*key), pieces, ahead, packets);
+            }
+            start = end;
         }
     }
 
-    /// Adds the key in hand, which has so many `packets`.
     #[inline(always)]
-    fn add_key(&mut self, key: &FlowKey, packets: usize) {
-        let slots = packets + Sorted::LANES * self.memory.pieces.len();
-        if self.slot + slots > ENOUGH_SLOTS || self.segments > ENOUGH_SEGMENTS {
+    fn add_segments(&mut self, pieces: &[Listed], packets: usize) {
+        if self.segments > ENOUGH_SEGMENTS {
             self.hand_over();
         }
-        if packets < SegmentBatch::FEWEST_IN_LANES && packets == self.memory.pieces.len() {
-            self.add_lone_segments(key);
-            self.segments += packets;
-        } else if self.slot + slots > SLOTS {
-            self.add_in_windows(key);
-        } else if !self.add_lanes(key, 0..self.step.last + 1) {
-            self.add_by_sorting(key, 0);
+        self.segments += packets;
+        for Listed { piece, slice } in pieces {
+            let (tap, bytes) = self.slices[*slice as usize];
+            if piece.packets == 1 {
+                read_lone(bytes, piece, self.step, self.batch.push_segment(tap));
+            } else {
+                self.add_short_piece(tap, bytes, piece);
+            }
         }
     }
 
-    fn add_lone_segments(&mut self, key: &FlowKey) {
-        let (slices, step, pieces) = (self.slices, self.step, &self.memory.pieces[..]);
-        let segments = &mut self.memory.lone_segments;
-        dispatch!(self.level, _ => for (Listed { piece, slice }, segment) in pieces.iter().zip(&mut *segments) {
-            let (tap, bytes) = slices[*slice as usize];
-            *segment = (tap, lone_segment(bytes, piece, step));
-        });
-        self.batch.push_segments(key, segments[..pieces.len()].iter().copied());
+    #[inline(never)]
+    fn add_short_piece(&mut self, tap: TapId, bytes: &[u8], piece: &Piece) {
+        let Memory { decoder, sink, .. } = self.memory;
+        for segment in sink.decode(self.level, decoder, bytes, piece, self.step) {
+            *self.batch.push_segment(tap) = segment;
+        }
     }
 
-    /// Adds those packets of the pieces in hand that have these `times`.
+    /// Adds a key whose `pieces` have so many `packets`. Meanwhile it fetches as many of those `ahead`.
+    #[inline(always)]
+    fn add_key(&mut self, key: &FlowKey, pieces: &[Listed], ahead: &[Listed], packets: usize) {
+        let slots = packets + Sorted::LANES * pieces.len();
+        if self.slot + slots > ENOUGH_SLOTS {
+            self.hand_over();
+        }
+        if self.slot + slots > SLOTS {
+            self.add_in_windows(key, pieces.to_vec());
+        } else if !self.add_lanes(key, pieces, ahead, 0..self.step.last + 1) {
+            self.add_by_sorting(key, pieces.to_vec(), 0);
+        }
+    }
+
+    /// Adds those packets of the `pieces` that have these `times`.
     ///
     /// False means that it has done nothing, because their order does not fit its column or a time is beyond the step.
-    fn add_lanes(&mut self, key: &FlowKey, times: Range<u32>) -> bool {
-        let Some(end) = dispatch!(self.level, simd => self.decode_lanes(simd, times.clone())) else {
+    #[inline(never)]
+    fn add_lanes(&mut self, key: &FlowKey, pieces: &[Listed], ahead: &[Listed], times: Range<u32>) -> bool {
+        let Some(end) = dispatch!(self.level, simd => self.decode_lanes(simd, pieces, ahead, times.clone()))
+        else {
             return false;
         };
         self.slot = end;
@@ -206,8 +249,14 @@ impl Filler<'_> {
 
     /// Returns the next free slot.
     #[inline(always)]
-    fn decode_lanes<S: Simd>(&mut self, simd: S, times: Range<u32>) -> Option<usize> {
-        let Memory { decoder, lanes, pieces, unfinished, .. } = self.memory;
+    fn decode_lanes<S: Simd>(
+        &mut self,
+        simd: S,
+        pieces: &[Listed],
+        ahead: &[Listed],
+        times: Range<u32>,
+    ) -> Option<usize> {
+        let Memory { decoder, lanes, unfinished, .. } = self.memory;
         // The count of times is one more than any needs, which keeps every order below `NEVER`.
         let time_shift = (times.end - times.start).max(1).leading_zeros();
         let piece_shift = time_shift.checked_sub(pieces.len().next_power_of_two().ilog2())?;
@@ -217,7 +266,12 @@ impl Filler<'_> {
         let order = Order { from: times.start, time_shift, piece: 0 };
         let mut sink =
             LaneSink { columns: &mut self.batch.columns, lanes, tap: 0, order, slots: self.slot..self.slot };
-        for listed in &*pieces {
+        for (at, listed) in pieces.iter().enumerate() {
+            if let Some(Listed { piece, slice }) = ahead.get(at) {
+                let bytes = self.slices[*slice as usize].1.as_ptr();
+                prefetch_bytes(bytes.wrapping_add(piece.start as usize), PREFETCH_BYTES);
+                prefetch(bytes.wrapping_add(piece.end() - 1));
+            }
             let (tap, bytes) = self.slices[listed.slice as usize];
             sink.tap = tap;
             let largest = decoder.decode(simd, bytes, &listed.piece, &mut sink);
@@ -234,12 +288,10 @@ impl Filler<'_> {
 
     /// Adds a key that is too long for a batch. Each batch takes the earliest pieces that fit, up to the time at which
     /// the next piece begins. A piece that goes on after that is decoded again for the next batch.
-    fn add_in_windows(&mut self, key: &FlowKey) {
-        let mut all = std::mem::take(&mut self.memory.pieces);
+    fn add_in_windows(&mut self, key: &FlowKey, mut all: Vec<Listed>) {
         all.sort_by_key(|listed| listed.piece.time);
-        let (mut waiting, mut from) = (all.into_iter().peekable(), 0);
+        let (mut waiting, mut pieces, mut from) = (all.into_iter().peekable(), Vec::new(), 0);
         while waiting.peek().is_some() {
-            let pieces = &mut self.memory.pieces;
             let mut room = SLOTS - FIRST_SLOT - pieces.iter().map(Listed::slots).sum::<usize>();
             // With less room, most of the work would be done over and over.
             let gets_on = room >= SLOTS / 8;
@@ -249,20 +301,20 @@ impl Filler<'_> {
             }
             pieces.sort_unstable_by_key(Listed::place);
             let until = waiting.peek().map_or(self.step.last + 1, |next| next.piece.time.min(self.step.last));
-            if !(gets_on && self.add_lanes(key, from..until)) {
-                self.memory.pieces.extend(waiting);
-                return self.add_by_sorting(key, from);
+            if !(gets_on && self.add_lanes(key, &pieces, &[], from..until)) {
+                pieces.extend(waiting);
+                return self.add_by_sorting(key, pieces, from);
             }
             self.hand_over();
-            std::mem::swap(&mut self.memory.pieces, &mut self.memory.unfinished);
+            std::mem::swap(&mut pieces, &mut self.memory.unfinished);
             from = until;
         }
     }
 
-    /// Adds the packets of the pieces in hand from this time on. It is slow, but takes any pieces.
+    /// Adds the packets of `all` these pieces from this time on. It is slow, but takes any pieces.
     #[cold]
-    fn add_by_sorting(&mut self, key: &FlowKey, from: u32) {
-        let (mut all, step) = (std::mem::take(&mut self.memory.pieces), self.step);
+    fn add_by_sorting(&mut self, key: &FlowKey, mut all: Vec<Listed>, from: u32) {
+        let step = self.step;
         let first =
             |listed: &Listed| (step.start_us + u64::from(listed.piece.time.min(step.last)), listed.place());
         all.sort_unstable_by_key(first);

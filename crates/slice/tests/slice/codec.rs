@@ -22,9 +22,9 @@ fn read(reader: &mut StepReader, batch: &mut SegmentBatch, step: Range<u64>, sli
             let own = merged.entry(*key).or_default();
             match packets {
                 KeyPackets::Segments(segments) => {
-                    assert!(own.is_empty());
+                    let earlier = own.len();
                     own.extend(segments);
-                    own.sort_by_key(|(_, segment)| segment.time_us);
+                    own[earlier..].sort_by_key(|(_, segment)| segment.time_us);
                 }
                 KeyPackets::Lanes(mut lanes) => {
                     while let Some(lane) = lanes.next_lane() {
