@@ -4,36 +4,65 @@ use std::collections::VecDeque;
 
 use super::round::Waiting;
 
-/// Frames with equal times stay in the order in which they were added.
-#[derive(Default)]
+/// A frame is moved past this many others as it is added. If that is not enough, all its ring's frames are sorted.
+const MOST_PASSED: usize = 64;
+
 pub(super) struct Merge {
-    sorted: VecDeque<Waiting>,
-    added: Vec<Waiting>,
+    queues: Vec<Queue>,
+}
+
+/// One ring's frames. They come nearly in order: several CPUs share a ring, and stamp a frame before they copy it.
+#[derive(Clone, Default)]
+struct Queue {
+    frames: VecDeque<Waiting>,
+    latest_ns: u64,
+    is_unsorted: bool,
 }
 
 impl Merge {
+    pub fn new(rings: usize) -> Merge {
+        Merge { queues: vec![Queue::default(); rings] }
+    }
+
     #[inline]
     pub fn add(&mut self, frame: Waiting) {
-        self.added.push(frame);
-    }
-
-    /// Sorts the added frames in. Returns the time of the last frame that waits.
-    pub fn sort(&mut self) -> Option<u64> {
-        if let Some(earliest_ns) = self.added.iter().map(|frame| frame.time_ns).min() {
-            // Frames wait for several rounds, and only the last of them are overtaken.
-            let overtaken = self.sorted.partition_point(|frame| frame.time_ns <= earliest_ns);
-            self.added.splice(..0, self.sorted.drain(overtaken..));
-            // This sort merges the runs that it finds, and each ring is nearly one run.
-            self.added.sort_by_key(|frame| frame.time_ns);
-            self.sorted.extend(&self.added);
-            self.added.clear();
+        let queue = &mut self.queues[usize::from(frame.ring)];
+        queue.frames.push_back(frame);
+        if frame.time_ns >= queue.latest_ns {
+            queue.latest_ns = frame.time_ns;
+        } else if !queue.is_unsorted {
+            queue.move_last_forward();
         }
-        self.sorted.back().map(|frame| frame.time_ns)
     }
 
-    /// Moves the sorted frames from before this time to `due`.
+    /// The latest time of any frame so far.
+    pub fn latest_ns(&self) -> u64 {
+        self.queues.iter().fold(0, |latest_ns, queue| latest_ns.max(queue.latest_ns))
+    }
+
+    /// Fills the empty list `due` with the frames from before this time, in time order.
     pub fn take_before(&mut self, time_ns: u64, due: &mut Vec<Waiting>) {
-        due.extend(self.sorted.drain(..self.sorted.partition_point(|frame| frame.time_ns < time_ns)));
+        for Queue { frames, is_unsorted, .. } in &mut self.queues {
+            if std::mem::take(is_unsorted) {
+                frames.make_contiguous().sort_by_key(|frame| frame.time_ns);
+            }
+            due.extend(frames.drain(..frames.partition_point(|frame| frame.time_ns < time_ns)));
+        }
+        // This sort merges the runs that it finds.
+        due.sort_by_key(|frame| frame.time_ns);
+    }
+}
+
+impl Queue {
+    #[inline(never)]
+    fn move_last_forward(&mut self) {
+        for at in (1..self.frames.len()).rev().take(MOST_PASSED) {
+            if self.frames[at - 1].time_ns <= self.frames[at].time_ns {
+                return;
+            }
+            self.frames.swap(at - 1, at);
+        }
+        self.is_unsorted = true;
     }
 }
 
@@ -42,24 +71,25 @@ mod tests {
     use super::*;
 
     #[test]
-    fn late_frames_go_among_those_that_wait_and_behind_their_equals() {
-        let (mut merge, mut due, mut numbers) = (Merge::default(), Vec::new(), 0..);
-        for (times_ns, due_ns) in [(&[10, 40, 20, 30][..], 20), (&[50, 30, 25], 30), (&[], 50)] {
-            for (&time_ns, offset) in times_ns.iter().zip(&mut numbers) {
-                merge.add(Waiting {
-                    time_ns,
-                    offset,
-                    wire_len: 0,
-                    len: 0,
-                    segment_len: None,
-                    ring: 0,
-                    restamped: false,
-                });
+    fn late_frames_go_among_those_that_wait_and_behind_their_rings_equals() {
+        for late_ns in [0, 5, 1000] {
+            let frames = Vec::from_iter((0..3000).map(|offset| Waiting {
+                time_ns: u64::from(1000 + offset / 4) - if offset % 7 == 0 { late_ns } else { 0 },
+                ring: (offset % 3) as u8,
+                offset,
+                wire_len: 0,
+                len: 0,
+                segment_len: None,
+                restamped: false,
+            }));
+            let (mut merge, mut taken) = (Merge::new(3), Vec::new());
+            for (some, due_ns) in frames.chunks(1000).zip([1200 - late_ns, 1400 - late_ns, u64::MAX]) {
+                some.iter().for_each(|&frame| merge.add(frame));
+                merge.take_before(due_ns, taken.push_mut(Vec::new()));
             }
-            merge.sort();
-            merge.take_before(due_ns, &mut due);
+            let taken = taken.concat();
+            assert!(taken.is_sorted_by_key(|frame| (frame.time_ns, frame.ring, frame.offset)));
+            assert_eq!((taken.len(), merge.latest_ns()), (3000, 1749));
         }
-        assert_eq!(Vec::from_iter(due.iter().map(|frame| frame.offset)), [0, 2, 6, 3, 5, 1]);
-        assert_eq!(merge.sort(), Some(50));
     }
 }

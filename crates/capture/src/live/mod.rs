@@ -147,7 +147,7 @@ impl Interface {
             is_card: link.is_card,
             handlers: Handlers::default(),
             losses: Losses::default(),
-            waiting: Merge::default(),
+            waiting: Merge::new(options.rings),
             given: VecDeque::new(),
             covered_ns: opening_ns,
             has_backlog: false,
@@ -287,10 +287,10 @@ impl Interface {
         self.covered_ns = covered_ns;
         self.has_backlog = covered_ns >= enough_ns && self.rings.iter().any(|ring| ring.has_backlog);
         lost += self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
-        let due_ns = match self.waiting.sort() {
+        let due_ns = match has_stepped_back {
             // The clock has stepped back. Waiting for it to catch up would fill the rings.
-            Some(last_ns) if has_stepped_back => last_ns + 1,
-            _ => covered_ns.min(self.losses.unsettled_from_ns()).saturating_sub(IN_FLIGHT_NS),
+            true => self.waiting.latest_ns() + 1,
+            false => covered_ns.min(self.losses.unsettled_from_ns()).saturating_sub(IN_FLIGHT_NS),
         };
         self.last_round_ns = now_ns;
         self.watermark_ns = self.watermark_ns.max(due_ns);
