@@ -1,6 +1,6 @@
 """Times `crosstap tap --interface` on a veth pair. Run it under `unshare -n`.
 
-By default it stops the agent, fills its rings, lets it go on, and times it until it is idle. With --steady the agent
+As many frames warm the agent up as are timed. Then, by default, it stops the agent, fills its rings, lets it go on, and times it until it is idle. With --steady the agent
 runs all along, with its default rings. No node runs, so the batches stay in the agent's buffer.
 """
 
@@ -35,14 +35,16 @@ def wait_until_idle(pid: int) -> float:
 
 def measure(options: argparse.Namespace, agent: subprocess.Popen[bytes]) -> str:
     senders = len(os.sched_getaffinity(0))
-    send = f"{options.send} far {options.pcap} {options.frames} {senders} {options.wrap} {options.rate}"
+    send = f"{options.send} far {options.pcap} {2 * options.frames} {senders} {options.wrap} {options.rate}"
     time.sleep(1)
     wait_until_idle(agent.pid)
     time.sleep(2)
-    if not options.steady:
-        agent.send_signal(signal.SIGSTOP)
-    before_s = cpu_s(agent.pid)
-    sent = f"sent at {shell(send)} M/s"
+    with subprocess.Popen(send.split(), stdout=subprocess.PIPE, text=True) as sender:
+        assert sender.stdout and sender.stdout.readline() == "half\n"
+        if not options.steady:
+            agent.send_signal(signal.SIGSTOP)
+        before_s = cpu_s(agent.pid)
+        sent = f"sent at {sender.stdout.read().strip()} M/s"
     began = time.monotonic()
     agent.send_signal(signal.SIGCONT)
     if options.steady:
@@ -87,7 +89,9 @@ def main() -> None:
             packets for line in lines for _, packets in line.get("slices", [])
         )
         lossy = sum(line["lossy"] for line in lines if line.get("slices"))
-        print(f"{result}; {options.frames - batched} missing, {lossy} batches lossy")
+        print(
+            f"{result}; {2 * options.frames - batched} missing, {lossy} batches lossy"
+        )
 
 
 main()

@@ -50,6 +50,7 @@ static void *run(void *thread) {
     struct iovec parts[BURST];
     struct mmsghdr messages[BURST] = {0};
     for (long first, number = 0; (first = atomic_fetch_add(&next, BURST)) < total;) {
+        if (first == total / 2 / BURST * BURST) puts("half"), fflush(stdout);
         while (rate && first / rate > now() - began) usleep(200);
         for (int at = 0; at < BURST; at++) {
             uint32_t header[4];
