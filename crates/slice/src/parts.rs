@@ -13,15 +13,28 @@ impl Parts {
         self.0.iter().flatten().map(|slice| slice.bytes.len() as u64).sum()
     }
 
-    /// Takes out the first shard that is left, as one slice.
-    pub fn join_next(&mut self) -> Option<Slice> {
+    /// Takes out the first shard that is left, as one slice. Also says how many bytes it had to join.
+    pub fn join_next(&mut self) -> Option<(Slice, usize)> {
         let shard = self.0.iter().filter_map(|part| part.front()).map(|slice| slice.shard).min()?;
-        let mut slices: Vec<_> =
-            self.0.iter_mut().filter_map(|part| part.pop_front_if(|slice| slice.shard == shard)).collect();
-        if slices.len() == 1 {
-            return slices.pop();
-        }
-        let bytes = join(slices.iter().map(|slice| &slice.bytes[..])).expect("they have just been written");
-        Some(Slice { shard, packets: slices.iter().map(|slice| slice.packets).sum(), bytes })
+        let slices = self.take(shard);
+        let bytes = if slices.len() > 1 { slices.iter().map(|slice| slice.bytes.len()).sum() } else { 0 };
+        Some((join_shard(slices), bytes))
     }
+
+    /// Takes out a shard's slices, in time order.
+    pub fn take(&mut self, shard: u16) -> Vec<Slice> {
+        let take = |part: &mut VecDeque<Slice>| {
+            part.remove(part.binary_search_by_key(&shard, |slice| slice.shard).ok()?)
+        };
+        self.0.iter_mut().filter_map(take).collect()
+    }
+}
+
+/// Makes one of a shard's slices, which are in time order. There is at least one.
+pub fn join_shard(mut slices: Vec<Slice>) -> Slice {
+    if slices.len() == 1 {
+        return slices.remove(0);
+    }
+    let bytes = join(slices.iter().map(|slice| &slice.bytes[..])).expect("they have just been written");
+    Slice { shard: slices[0].shard, packets: slices.iter().map(|slice| slice.packets).sum(), bytes }
 }

@@ -16,7 +16,7 @@ pub struct Sealer {
 }
 
 impl Sealer {
-    pub fn seal(&mut self, shard: u16, log: &Log, _step_start_us: u64) -> Slice {
+    pub fn seal(&mut self, shard: u16, log: &Log) -> Slice {
         let sorted = self.sorter.sort(Level::new(), log);
         self.most_packets = self.most_packets.max(sorted.packets);
         Slice { shard, packets: sorted.packets as u32, bytes: self.writer.write_sorted(&sorted) }

@@ -4,6 +4,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::sync::{Arc, Mutex};
 
 use crate::Slice;
+use crate::parts::join_shard;
 use crate::rows::Log;
 use crate::sealer::Sealer;
 
@@ -15,19 +16,26 @@ pub struct SealingThreads {
     missing: usize,
 }
 
+/// One shard's share of it.
+pub struct Task {
+    pub shard: u16,
+    pub log: Log,
+    /// Slices of the step's earlier parts, which the new one is joined to.
+    pub earlier: Vec<Slice>,
+}
+
 #[derive(Clone)]
 struct Queue {
-    logs: Arc<Mutex<Vec<(u16, Log)>>>,
-    step_start_us: u64,
+    tasks: Arc<Mutex<Vec<Task>>>,
     sealed: Sender<(Slice, Log)>,
 }
 
 impl SealingThreads {
-    pub fn start(mut logs: Vec<(u16, Log)>, step_start_us: u64, threads: usize) -> SealingThreads {
+    pub fn start(mut tasks: Vec<Task>, threads: usize) -> SealingThreads {
         // The largest goes first, so that the others are sealed beside an elephant's shard, and not before it.
-        logs.sort_by_key(|(_, log)| log.chunks.len());
-        let ((sender, sealed), missing) = (mpsc::channel(), logs.len());
-        let queue = Queue { logs: Arc::new(Mutex::new(logs)), step_start_us, sealed: sender };
+        tasks.sort_by_key(|task| task.log.chunks.len());
+        let ((sender, sealed), missing) = (mpsc::channel(), tasks.len());
+        let queue = Queue { tasks: Arc::new(Mutex::new(tasks)), sealed: sender };
         for queue in vec![queue.clone(); threads] {
             let thread = std::thread::Builder::new().name("seal".into());
             thread.spawn(move || queue.work(&mut Sealer::default())).expect("the system starts a thread");
@@ -54,10 +62,11 @@ impl SealingThreads {
 
 impl Queue {
     fn work(&self, sealer: &mut Sealer) {
-        let next = || self.logs.lock().expect("nothing panics under the lock").pop();
-        while let Some((shard, log)) = next() {
+        let next = || self.tasks.lock().expect("nothing panics under the lock").pop();
+        while let Some(Task { shard, log, earlier: mut slices }) = next() {
+            slices.push(sealer.seal(shard, &log));
             // Nobody listens if the batcher has been dropped.
-            _ = self.sealed.send((sealer.seal(shard, &log, self.step_start_us), log));
+            _ = self.sealed.send((join_shard(slices), log));
         }
     }
 }

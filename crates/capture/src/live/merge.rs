@@ -46,7 +46,11 @@ impl Merge {
             if std::mem::take(is_unsorted) {
                 frames.make_contiguous().sort_by_key(|frame| frame.time_ns);
             }
-            due.extend(frames.drain(..frames.partition_point(|frame| frame.time_ns < time_ns)));
+            let (count, (front, back)) =
+                (frames.partition_point(|frame| frame.time_ns < time_ns), frames.as_slices());
+            due.extend_from_slice(&front[..count.min(front.len())]);
+            due.extend_from_slice(&back[..count.saturating_sub(front.len())]);
+            frames.drain(..count);
         }
         // This sort merges the runs that it finds.
         due.sort_by_key(|frame| frame.time_ns);

@@ -1,7 +1,9 @@
 //! The part of a feed's work that needs none of its state, so that other threads can do it ahead of the feed.
 
-use crosstap_packet::{Frame, Parsed, Parser, Skip};
+use crosstap_packet::{CACHE_LINE_BYTES, Frame, Parsed, Parser, Skip, prefetch_far};
 use fearless_simd::{Level, Simd, dispatch};
+
+const PREFETCH_PACKETS: usize = 64;
 
 /// What [`Parser::parse_plain`] returns.
 type Outcome = Option<(Result<(), Skip>, bool)>;
@@ -61,6 +63,10 @@ impl PlainParse for (&Outcome, &Parsed) {
     #[inline(always)]
     fn get<S: Simd>(self, _: S, _: &Parser, _: &Frame, time: u32, out: &mut Parsed) -> Outcome {
         let (&outcome, packet) = self;
+        // Another core has written the packets.
+        let later = std::ptr::from_ref(packet).wrapping_add(PREFETCH_PACKETS);
+        prefetch_far(later);
+        prefetch_far(later.wrapping_byte_add(CACHE_LINE_BYTES));
         *out = *packet;
         let mut row = packet.row;
         row.set_time(time);
