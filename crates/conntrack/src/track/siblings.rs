@@ -66,22 +66,12 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Takes the key's packets in one batch.
     #[inline(always)]
     pub fn absorb_packets(&mut self, packets: KeyPackets) {
-        let mut few = ArrayVec::<_, { SegmentBatch::FEWEST_IN_LANES }>::new();
-        let packets = match packets {
-            KeyPackets::Lanes(mut lanes) if self.slots.is_empty() && lanes.left() < few.capacity() => {
-                while let Some(packet) = lanes.pop(Bound::NONE) {
-                    few.push(packet);
-                }
-                KeyPackets::Segments(&few)
-            }
-            packets => packets,
-        };
         let mut sightings = ArrayVec::<Sighting, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
         if let KeyPackets::Segments(segments) = packets {
             sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
             sightings.sort_by_key(|(_, segment)| segment.time_us);
         }
-        // A new key that is still in lanes is too long to be brief, but may continue a connection that was.
+        // A key in lanes is too long to be brief, but may continue a connection that was.
         if self.slots.is_empty()
             && self.store.absorb_brief((self.key, self.hash), &sightings, self.slots, self.state)
         {
