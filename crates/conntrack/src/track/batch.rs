@@ -10,7 +10,7 @@ use crate::track::siblings::SiblingSet;
 use crate::track::tracker::Tracker;
 
 /// Keys between two stages of a look-up: page header, entry, the entry's heap blocks, and use.
-const STAGE: usize = 8;
+const STAGE: usize = 6;
 /// How many keys ahead index buckets are fetched.
 const BUCKETS_AHEAD: usize = 16;
 /// Keys between two checks of the budget.
@@ -31,18 +31,16 @@ pub struct BatchScratch<Reader> {
 impl Scratch {
     /// It grows to suit the largest step that it has seen.
     pub fn memory_bytes(&self) -> usize {
-        let KeyQueue { keys, spare, .. } = &self.queue;
         self.reader.memory_bytes()
             + self.batch.memory_bytes()
-            + (keys.capacity() + spare.capacity()) * size_of::<Queued>()
+            + self.queue.keys.capacity() * size_of::<Queued>()
     }
 }
 
-/// A batch's keys in the order of their analysis.
+/// A batch's keys that are left to analyse.
 #[derive(Default)]
 pub(crate) struct KeyQueue {
     keys: Vec<Queued>,
-    spare: Vec<Queued>,
     /// The slots of the key in hand.
     slots: Vec<u32>,
 }
@@ -52,8 +50,6 @@ struct Queued {
     look_up: LookUp,
     /// Its position in the batch.
     at: u32,
-    /// Equal for keys that will take the same branches. It is below [`SHAPES`].
-    shape: u16,
     is_v6: bool,
 }
 
@@ -73,9 +69,8 @@ macro_rules! in_store {
 impl Tracker {
     #[inline(never)]
     pub(crate) fn absorb_batch(&mut self, batch: &mut SegmentBatch, queue: &mut KeyQueue, out: Emit) {
-        let KeyQueue { keys, spare, slots } = queue;
+        let KeyQueue { keys, slots } = queue;
         self.queue_keys(batch, keys, out);
-        sort_by_shape(keys, spare);
         for turn in 0..keys.len() + 3 * STAGE {
             let at_stage = |stage: usize| keys.get(turn.wrapping_sub(stage * STAGE)).copied();
             if let Some(Queued { look_up: LookUp { hash, hint }, is_v6, .. }) = at_stage(0) {
@@ -130,7 +125,7 @@ impl Tracker {
             });
             if !is_taken {
                 let look_up = LookUp { hash, hint: in_store!(self, is_v6, |store| store.hint(hash)) };
-                queue[kept] = Queued { look_up, at: at as u32, shape: shape(&keys[at], is_v6), is_v6 };
+                queue[kept] = Queued { look_up, at: at as u32, is_v6 };
                 kept += 1;
             } else if (at - kept) % BUDGET_CHECK_KEYS == 0 {
                 self.enforce_budget(out);
@@ -159,34 +154,4 @@ impl Tracker {
             FlowKey::V6(key) => self.state.hasher.hash(key),
         }
     }
-}
-
-/// Two IP versions, eight numbers of lanes and sixteen lengths.
-const SHAPES: usize = 2 * 8 * 16;
-
-/// It must not depend on the key's hash, because the order of records would.
-#[inline(always)]
-fn shape(key: &BatchKey, is_v6: bool) -> u16 {
-    let length = if key.lanes == 0 { key.packets } else { key.packets / 16 };
-    ((u32::from(is_v6) * 8 + key.lanes.min(7)) * 16 + length.min(15)) as u16
-}
-
-/// A counting sort that puts like keys together. Most keys have few packets and cost mainly mispredicted loop exits,
-/// which this order makes predictable.
-#[inline]
-fn sort_by_shape(keys: &mut Vec<Queued>, spare: &mut Vec<Queued>) {
-    const MIN_SORTED_KEYS: usize = 32;
-    if keys.len() < MIN_SORTED_KEYS {
-        return;
-    }
-    let mut places = [0u32; SHAPES];
-    keys.iter().for_each(|key| places[usize::from(key.shape)] += 1);
-    places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-    spare.resize(keys.len(), Queued::default());
-    for key in &*keys {
-        let place = &mut places[usize::from(key.shape)];
-        spare[*place as usize] = *key;
-        *place += 1;
-    }
-    std::mem::swap(keys, spare);
 }

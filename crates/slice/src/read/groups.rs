@@ -1,7 +1,9 @@
 //! Finds the runs that have the same key.
 
 use std::hash::{BuildHasher, Hash};
+use std::hint::select_unpredictable as select;
 
+use crosstap_packet::batch::SegmentBatch;
 use foldhash::fast::RandomState;
 
 use crate::RunIndex;
@@ -15,58 +17,120 @@ pub enum Keys {
     Repeated,
 }
 
-/// The runs of each key, as a chain. Keys are in the order of their first runs, so nothing depends on the hashes.
+/// The runs of each key, as a chain.
+///
+/// Keys of like shape are put together. Most keys have few packets, and cost the decoder and the analysis mainly
+/// mispredicted loop exits, which this order makes predictable. It does not depend on the hashes.
 #[derive(Default)]
 pub(super) struct Groups {
-    /// Each key's first and last run.
-    ends: Vec<[u32; 2]>,
+    groups: Vec<Group>,
+    /// Room for sorting them.
+    spare: Vec<Group>,
     /// For each run, its key's next one.
     next: Vec<u32>,
     index: RunIndex,
     hasher: RandomState,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Group {
+    first: u32,
+    last: u32,
+    /// These three saturate.
+    runs: u8,
+    packets: u8,
+    /// The lengths of its runs, as digits.
+    lengths: u8,
+}
+
+impl Group {
+    #[inline(always)]
+    fn add(&mut self, run: u32, packets: usize) {
+        const DIGITS: u8 = 5;
+        let packets = packets.min(u8::MAX.into()) as u8;
+        (self.last, self.runs, self.packets) =
+            (run, self.runs.saturating_add(1), self.packets.saturating_add(packets));
+        self.lengths = self.lengths.saturating_mul(DIGITS).saturating_add(packets.min(DIGITS - 1));
+    }
+
+    /// A short key's is the lengths of its runs. A long key's has the top bit, two bits of its runs and five of its length.
+    #[inline(always)]
+    fn shape(&self) -> usize {
+        let long = 0x80 | (self.runs - 1).min(3) << 5 | self.packets >> 3;
+        select(usize::from(self.packets) < SegmentBatch::FEWEST_IN_LANES, self.lengths.min(0x7f), long).into()
+    }
+}
+
 impl Groups {
-    /// Groups so many `runs`, given the `key` of each.
+    /// Groups so many `runs`, given the `key` and the `packets` of each.
     #[inline]
-    pub fn find<'a, K: Hash + Eq + 'a>(&mut self, runs: usize, keys: Keys, key: impl Fn(usize) -> &'a K) {
-        let Groups { ends, next, index, hasher } = self;
-        ends.clear();
+    pub fn find<'a, K: Hash + Eq + 'a>(
+        &mut self,
+        runs: usize,
+        keys: Keys,
+        key: impl Fn(usize) -> &'a K,
+        packets: impl Fn(usize) -> usize,
+    ) {
+        let Groups { groups, next, index, hasher, .. } = self;
+        groups.clear();
         next.clear();
         next.resize(runs, NONE);
-        if keys == Keys::Distinct {
-            return ends.extend((0..runs as u32).map(|run| [run; 2]));
-        }
-        index.reset(runs);
+        index.reset(if keys == Keys::Distinct { 0 } else { runs });
         for run in 0..runs {
-            let hash = RunIndex::usable(hasher.hash_one(key(run)) as u32);
-            let found = index.find_or_add(hash, ends.len(), |group| key(ends[group][0] as usize) == key(run));
-            match ends.get_mut(found) {
-                Some([_, last]) => next[std::mem::replace(last, run as u32) as usize] = run as u32,
-                None => ends.push([run as u32; 2]),
+            let mut found = groups.len();
+            if keys == Keys::Repeated {
+                let hash = RunIndex::usable(hasher.hash_one(key(run)) as u32);
+                found = index.find_or_add(hash, found, |group| key(groups[group].first as usize) == key(run));
+            }
+            if let Some(group) = groups.get_mut(found) {
+                next[group.last as usize] = run as u32;
+                group.add(run as u32, packets(run));
+            } else {
+                let mut group = Group { first: run as u32, ..Group::default() };
+                group.add(run as u32, packets(run));
+                groups.push(group);
             }
         }
+        self.sort_by_shape();
+    }
+
+    fn sort_by_shape(&mut self) {
+        const FEWEST_SORTED: usize = 32;
+        if self.groups.len() < FEWEST_SORTED {
+            return;
+        }
+        let mut places = [0u32; 1 << u8::BITS];
+        self.groups.iter().for_each(|group| places[group.shape()] += 1);
+        places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        self.spare.resize(self.groups.len(), Group::default());
+        for group in &self.groups {
+            let place = &mut places[group.shape()];
+            self.spare[*place as usize] = *group;
+            *place += 1;
+        }
+        std::mem::swap(&mut self.groups, &mut self.spare);
     }
 
     #[inline(always)]
     pub fn len(&self) -> usize {
-        self.ends.len()
+        self.groups.len()
     }
 
     /// The runs of a key in order. There are none past the last key.
     #[inline(always)]
     pub fn runs(&self, group: usize) -> impl Iterator<Item = usize> {
         let after = |&run: &u32| Some(self.next[run as usize]).filter(|&run| run != NONE);
-        std::iter::successors(self.ends.get(group).map(|ends| ends[0]), after).map(|run| run as usize)
+        std::iter::successors(self.groups.get(group).map(|group| group.first), after).map(|run| run as usize)
     }
 
     #[inline(always)]
     pub fn first_run(&self, group: usize) -> usize {
-        self.ends[group][0] as usize
+        self.groups[group].first as usize
     }
 
     pub fn memory_bytes(&self) -> usize {
         // The index has up to four slots for each run.
-        (2 * self.ends.capacity() + 5 * self.next.capacity()) * size_of::<u32>()
+        5 * self.next.capacity() * size_of::<u32>()
+            + (self.groups.capacity() + self.spare.capacity()) * size_of::<Group>()
     }
 }

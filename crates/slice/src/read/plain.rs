@@ -34,7 +34,7 @@ impl RunReader {
         batch: &mut SegmentBatch,
         mut take: impl FnMut(&mut SegmentBatch),
     ) {
-        self.groups.find(runs.len(), keys, |run| runs[run].key);
+        self.groups.find(runs.len(), keys, |run| runs[run].key, |run| runs[run].items.len());
         batch.clear(start_us);
         let mut own = Vec::new();
         for group in 0..self.groups.len() {

@@ -14,8 +14,8 @@ use crate::Sorted;
 use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, read_entries, read_lone};
 
 /// A batch is handed over once it has so many slots or whole segments, so that it stays in the cache beside the tables.
-const ENOUGH_SLOTS: usize = SLOTS / 4;
-const ENOUGH_SEGMENTS: usize = 1024;
+const ENOUGH_SLOTS: usize = SLOTS / 8;
+const ENOUGH_SEGMENTS: usize = 512;
 /// How many pieces ahead their bytes are fetched.
 const PIECES_AHEAD: usize = 6;
 /// Covers the shapes of most pieces. The processor's own prefetcher takes over in a long one.
@@ -109,9 +109,9 @@ impl StepReader {
         batch.clear(step.start_us);
         let mut filler = Filler { level, step, slices, batch, take, memory, slot: FIRST_SLOT, segments: 0 };
         // One IP version at a time, so that no branch depends on it.
-        groups.find(v4.len(), Keys::Repeated, |piece| &v4[piece].0);
+        groups.find(v4.len(), Keys::Repeated, |piece| &v4[piece].0, |piece| v4[piece].1.piece.packets.into());
         dispatch!(level, _ => filler.add_keys(v4, groups, by_key, ends, FlowKey::V4));
-        groups.find(v6.len(), Keys::Repeated, |piece| &v6[piece].0);
+        groups.find(v6.len(), Keys::Repeated, |piece| &v6[piece].0, |piece| v6[piece].1.piece.packets.into());
         dispatch!(level, _ => filler.add_keys(v6, groups, by_key, ends, FlowKey::V6));
         filler.hand_over();
     }
