@@ -44,9 +44,9 @@ fn main() -> anyhow::Result<()> {
     let (began, began_cpu_ns, mut batched) = (Instant::now(), cpu_ns(), 0);
     for shift_us in (0..LAPS).map(|lap| lap * profile.duration().as_micros() as u64) {
         for round in frames.chunks(ROUND_FRAMES) {
-            let some = |places: std::ops::Range<usize>, will_read: bool| {
+            let some = |places: std::ops::Range<usize>| {
                 places.map(move |at| {
-                    if let Some(later) = round.get(at + 12).filter(|_| will_read) {
+                    if let Some(later) = round.get(at + 12) {
                         crosstap_packet::prefetch_bytes(later.data.as_ptr(), 65);
                     }
                     (Frame { time_us: round[at].time_us + shift_us, ..round[at] }, false, None)
@@ -56,7 +56,7 @@ fn main() -> anyhow::Result<()> {
             guard.handle_clocks(true_clocks(end_us));
             match &crew {
                 Some(crew) => crew.push(&mut guard, round.len(), some),
-                None => guard.push_all(some(0..round.len(), true)),
+                None => guard.push_all(some(0..round.len())),
             }
             guard.advance(end_us);
             batched +=

@@ -69,6 +69,10 @@ impl SkipCounts {
         self.0[skip as usize] += 1;
     }
 
+    pub fn add_many(&mut self, skip: Skip, frames: u64) {
+        self.0[skip as usize] += frames;
+    }
+
     pub fn tunnels(&self) -> u64 {
         self.0[Skip::Tunnel as usize]
     }

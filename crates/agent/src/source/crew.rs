@@ -1,6 +1,6 @@
 //! The threads that help a live feed's own thread, while frames come fast.
 //!
-//! They only parse. The feed's thread still takes every frame, in order, so the clock guard, darkness, fragments and
+//! They only parse. The feed's thread still takes everything, in order, so the clock guard, darkness, fragments and
 //! the order of mirrors see exactly what they would see without help.
 
 #[cfg(test)]
@@ -73,28 +73,26 @@ impl Crew {
         result.expect("a scope waits for its tasks")
     }
 
-    /// Does what `guard.push_all(frames(0..count, true))` does. The flag says whether the frames' bytes will be read.
+    /// Does what `guard.push_all(frames(0..count))` does.
     pub fn push<'f, I: ExactSizeIterator<Item = Captured<'f>>>(
         &self,
         guard: &mut ClockGuard,
         count: usize,
-        frames: impl Fn(Range<usize>, bool) -> I + Sync,
+        frames: impl Fn(Range<usize>) -> I + Sync,
     ) {
         for first in (0..count).step_by(PIECES * PIECE_FRAMES) {
-            let pieces = &self.pieces[..PIECES.min((count - first).div_ceil(PIECE_FRAMES))];
-            let start = |index: usize| count.min(first + index * PIECE_FRAMES);
-            self.push_pieces(guard, pieces, |index, will_read| {
-                frames(start(index)..start(index + 1), will_read)
-            });
+            self.push_pieces(guard, first..count.min(first + PIECES * PIECE_FRAMES), &frames);
         }
     }
 
     fn push_pieces<'f, I: ExactSizeIterator<Item = Captured<'f>>>(
         &self,
         guard: &mut ClockGuard,
-        pieces: &[Mutex<Piece>],
-        frames: impl Fn(usize, bool) -> I + Sync,
+        places: Range<usize>,
+        frames: impl Fn(Range<usize>) -> I + Sync,
     ) {
+        let pieces = &self.pieces[..places.len().div_ceil(PIECE_FRAMES)];
+        let start = |index: usize| places.end.min(places.start + index * PIECE_FRAMES);
         pieces.iter().for_each(|piece| piece.lock().state = State::Untouched);
         let next = AtomicUsize::new(0);
         // Returns false once every piece has been offered to a thread.
@@ -103,7 +101,10 @@ impl Crew {
             if let Some(mut piece) = pieces.get(index).and_then(Mutex::try_lock)
                 && piece.state == State::Untouched
             {
-                piece.parsed.parse(frames(index, true).map(|(frame, ..)| frame));
+                let plain = |(frame, restamped, segment_len): Captured<'f>| {
+                    (!restamped && segment_len.is_none()).then_some(frame)
+                };
+                piece.parsed.parse(frames(start(index)..start(index + 1)).map(plain));
                 piece.state = State::Parsed;
             }
             index < pieces.len()
@@ -114,10 +115,12 @@ impl Crew {
                 // Rather than wait for a piece, this thread parses a later one.
                 while piece.is_locked() && parse_next() {}
                 let mut piece = piece.lock();
+                let (first, end) = (start(index), start(index + 1));
                 match std::mem::replace(&mut piece.state, State::Pushed) {
-                    State::Parsed => guard
-                        .push_parsed(frames(index, piece.parsed.has_unparsed()).zip(piece.parsed.parses())),
-                    _ => guard.push_all(frames(index, true)),
+                    State::Parsed => guard.push_parsed(&piece.parsed, end - first, |some| {
+                        frames(first + some.start..first + some.end)
+                    }),
+                    _ => guard.push_all(frames(first..end)),
                 }
             }
         });

@@ -84,9 +84,7 @@ impl LiveFeed {
             self.search_for_tcp(frame);
         }
         match crew {
-            Some(crew) => crew.push(&mut self.guard, round.frame_count(), |places, will_read| {
-                round.some_frames(places, will_read)
-            }),
+            Some(crew) => crew.push(&mut self.guard, round.frame_count(), |places| round.some_frames(places)),
             None => self.guard.push_all(round.frames()),
         }
         self.advance(round.watermark_us);

@@ -56,19 +56,15 @@ impl Round {
     /// The frames in time order.
     #[inline]
     pub fn frames(&self) -> impl ExactSizeIterator<Item = Captured<'_>> {
-        self.some_frames(0..self.frame_count(), true)
+        self.some_frames(0..self.frame_count())
     }
 
-    /// Those at these places. If `will_read`, their bytes are fetched from memory ahead of their turn.
+    /// Those at these places. Their bytes are fetched from memory ahead of their turn.
     #[inline]
-    pub fn some_frames(
-        &self,
-        places: Range<usize>,
-        will_read: bool,
-    ) -> impl ExactSizeIterator<Item = Captured<'_>> {
+    pub fn some_frames(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = Captured<'_>> {
         let (list, rings, link_type) =
             (&self.frames.list[places], &self.frames.rings[..], self.frames.link_type);
-        let mut later = list.get(PREFETCH_FRAMES..).filter(|_| will_read).unwrap_or_default().iter();
+        let mut later = list.get(PREFETCH_FRAMES..).unwrap_or_default().iter();
         list.iter().map(move |waiting| {
             if let Some(later) = later.next() {
                 rings[usize::from(later.ring)].prefetch(later.offset);

@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 use std::ops::Range;
 
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Feed, Grid, ParseCounters, ParseNow, PlainParse, Sharding, StepRoom};
+use crosstap_slice::{Batch, Feed, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
 
 use crosstap_timing::SteadyTime;
 
@@ -168,25 +168,16 @@ impl ClockGuard {
 
     /// Takes frames, each with whether it is restamped, and the length of its segments if it is merged.
     #[inline]
-    pub fn push_all<'f>(&mut self, frames: impl Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>) {
-        self.push_parsed(frames.map(|frame| (frame, ParseNow)));
-    }
-
-    /// The same for frames that may have been [parsed ahead](crosstap_slice::ParsedAhead).
-    #[inline]
-    pub fn push_parsed<'f>(
-        &mut self,
-        mut frames: impl Iterator<Item = ((Frame<'f>, bool, Option<NonZeroU16>), impl PlainParse)>,
-    ) {
+    pub fn push_all<'f>(&mut self, mut frames: impl Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>) {
         loop {
             let (trusted_us, mut newest_us, mut other) = (self.trusted_us(), self.newest_us, None);
-            self.feed.push_parsed(frames.by_ref().map_while(|((frame, restamped, segment_len), parse)| {
+            self.feed.push_all(frames.by_ref().map_while(|(frame, restamped, segment_len)| {
                 if restamped || segment_len.is_some() || !trusted_us.contains(&frame.time_us) {
                     other = Some((frame, restamped, segment_len));
                     return None;
                 }
                 newest_us = newest_us.max(frame.time_us);
-                Some((frame, parse))
+                Some(frame)
             }));
             self.newest_us = newest_us;
             match other {
@@ -195,6 +186,30 @@ impl ClockGuard {
                 None => return,
             }
         }
+    }
+
+    /// Like `push_all(frames(0..count))`, for frames that have been `parsed`, apart from restamped and merged ones.
+    pub fn push_parsed<'f, I: Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>>(
+        &mut self,
+        parsed: &ParsedAhead,
+        count: usize,
+        frames: impl Fn(Range<usize>) -> I,
+    ) {
+        let mut next = 0;
+        for stretch in parsed.stretches() {
+            if next < stretch.frames.start {
+                self.push_all(frames(next..stretch.frames.start));
+            }
+            let (trusted_us, (first_us, last_us)) = (self.trusted_us(), stretch.span_us.clone().into_inner());
+            next = stretch.frames.start;
+            if trusted_us.contains(&first_us)
+                && trusted_us.contains(&last_us)
+                && self.feed.push_stretch(parsed, stretch)
+            {
+                (self.newest_us, next) = (self.newest_us.max(last_us), stretch.frames.end);
+            }
+        }
+        self.push_all(frames(next..count));
     }
 
     /// The timestamps that show no gap.

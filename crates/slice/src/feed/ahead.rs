@@ -1,76 +1,150 @@
 //! The part of a feed's work that needs none of its state, so that other threads can do it ahead of the feed.
+//!
+//! They cut frames into *stretches*, parse them, and sum up what the feed would check for each frame. The feed takes a
+//! stretch whole if none of its frames would have been worth a closer look. Otherwise it is given the frames themselves.
 
-use crosstap_packet::{CACHE_LINE_BYTES, Frame, Parsed, Parser, Skip, prefetch_far};
+use std::ops::{Range, RangeInclusive};
+
+use crosstap_packet::{Frame, Parsed, Parser, Skip, Stations, prefetch_far};
 use fearless_simd::{Level, Simd, dispatch};
 
+use super::Feed;
+use crate::darkness::Darkness;
+use crate::{Cutter, WINDOW_US};
+
+/// Another core has written a stretch's packets, so the feed fetches them this far ahead.
 const PREFETCH_PACKETS: usize = 64;
 
-/// What [`Parser::parse_plain`] returns.
-type Outcome = Option<(Result<(), Skip>, bool)>;
-
-/// Consecutive frames, parsed for a [`Feed`](super::Feed) whose tunnel depth has not been set. Reuse it.
+/// Consecutive frames, parsed for a [`Feed`] whose tunnel depth has not been set. Reuse it.
 #[derive(Default)]
 pub struct ParsedAhead {
-    outcomes: Vec<Outcome>,
-    /// One for each frame. It means something only if the outcome is a packet.
+    stretches: Vec<Stretch>,
     packets: Vec<Parsed>,
-    has_unparsed: bool,
+}
+
+/// Frames in time order that [`Parser::parse_plain`] knows. Either all came in tunnels, or none.
+pub struct Stretch {
+    /// Their places among all that were parsed.
+    pub frames: Range<usize>,
+    /// From the first frame to the last. The packets count their times from its start.
+    pub span_us: RangeInclusive<u64>,
+    longest_pause_us: u64,
+    is_tunnelled: bool,
+    /// The other frames hold no TCP.
+    packets: Range<usize>,
+    /// Those of the last packet.
+    stations: Stations,
 }
 
 impl ParsedAhead {
+    /// `None` stands for a frame that no stretch may hold.
     #[inline]
-    pub fn parse<'f>(&mut self, frames: impl ExactSizeIterator<Item = Frame<'f>>) {
-        self.outcomes.resize(frames.len(), None);
+    pub fn parse<'f>(&mut self, frames: impl ExactSizeIterator<Item = Option<Frame<'f>>>) {
+        self.stretches.clear();
         self.packets.resize(frames.len().max(self.packets.len()), Parsed::default());
-        let (parser, places) = (Parser::to_depth(0), self.outcomes.iter_mut().zip(&mut self.packets));
-        dispatch!(Level::new(), simd => {
-            for ((outcome, packet), frame) in places.zip(frames) {
-                *outcome = parser.parse_plain(simd, &frame, 0, packet);
+        dispatch!(Level::new(), simd => self.parse_with(simd, frames));
+    }
+
+    #[inline(always)]
+    fn parse_with<'f, S: Simd>(&mut self, simd: S, frames: impl Iterator<Item = Option<Frame<'f>>>) {
+        let (parser, mut packets) = (Parser::to_depth(0), 0);
+        for (place, frame) in frames.enumerate() {
+            let (Some(frame @ Frame { time_us, .. }), packet) = (frame, &mut self.packets[packets]) else {
+                continue;
+            };
+            let Some((outcome @ (Ok(()) | Err(Skip::NotTcp)), is_tunnelled)) =
+                parser.parse_plain(simd, &frame, 0, packet)
+            else {
+                continue;
+            };
+            let stretch = match self.stretches.last_mut() {
+                Some(last) if last.goes_on_with(place, time_us, is_tunnelled) => last,
+                _ => self.stretches.push_mut(Stretch {
+                    frames: place..place,
+                    span_us: time_us..=time_us,
+                    longest_pause_us: 0,
+                    is_tunnelled,
+                    packets: packets..packets,
+                    stations: Stations::default(),
+                }),
+            };
+            let (first_us, last_us) = stretch.span_us.clone().into_inner();
+            stretch.longest_pause_us = stretch.longest_pause_us.max(time_us - last_us);
+            (stretch.frames.end, stretch.span_us) = (place + 1, first_us..=time_us);
+            if outcome.is_ok() {
+                packet.row.set_time((time_us - first_us) as u32);
+                stretch.stations.note(frame.data);
+                packets += 1;
+                stretch.packets.end = packets;
             }
-        });
-        self.has_unparsed = self.outcomes.contains(&None);
+        }
     }
 
-    /// Whether the feed will have to read some of the frames itself.
-    pub fn has_unparsed(&self) -> bool {
-        self.has_unparsed
-    }
-
-    /// What to push with each of the frames.
-    #[inline]
-    pub fn parses(&self) -> impl Iterator<Item = impl PlainParse> {
-        self.outcomes.iter().zip(&self.packets)
+    pub fn stretches(&self) -> &[Stretch] {
+        &self.stretches
     }
 }
 
-/// How a feed gets the result of [`Parser::parse_plain`] for one frame.
-pub trait PlainParse {
-    fn get<S: Simd>(self, simd: S, parser: &Parser, frame: &Frame, time: u32, out: &mut Parsed) -> Outcome;
-}
-
-/// The feed parses the frame itself.
-#[derive(Clone, Copy)]
-pub struct ParseNow;
-
-impl PlainParse for ParseNow {
+impl Stretch {
     #[inline(always)]
-    fn get<S: Simd>(self, simd: S, parser: &Parser, frame: &Frame, time: u32, out: &mut Parsed) -> Outcome {
-        parser.parse_plain(simd, frame, time, out)
+    fn goes_on_with(&self, place: usize, time_us: u64, is_tunnelled: bool) -> bool {
+        (place, is_tunnelled) == (self.frames.end, self.is_tunnelled)
+            && time_us >= *self.span_us.end()
+            && time_us - self.span_us.start() < WINDOW_US
+    }
+
+    /// Whether it follows the last frame that `darkness` knows, and neither ends nor holds a silence worth judging.
+    pub(super) fn is_routine(&self, darkness: &Darkness) -> bool {
+        darkness.routine().is_some_and(|(last_us, pause_us)| {
+            self.span_us.start().wrapping_sub(last_us).max(self.longest_pause_us) <= pause_us
+        })
     }
 }
 
-impl PlainParse for (&Outcome, &Parsed) {
+impl<C: Cutter> Feed<C> {
+    /// Takes one of the stretches of `parsed`, as [`push_all`](Self::push_all) would its frames. If it returns false, it
+    /// has taken nothing, and needs the frames.
+    pub fn push_stretch(&mut self, parsed: &ParsedAhead, stretch: &Stretch) -> bool {
+        let (packets, (first_us, last_us)) =
+            (&parsed.packets[stretch.packets.clone()], stretch.span_us.clone().into_inner());
+        let skipped = stretch.frames.len() - packets.len();
+        let open_us = self.batcher.open_step().free_places().0;
+        let is_taken = (open_us.contains(&first_us) && open_us.contains(&last_us))
+            && self.mirror_order.released_us().is_none()
+            && stretch.is_routine(&self.darkness)
+            && match &mut self.tunnels {
+                Some(tunnels) if stretch.is_tunnelled => tunnels.pass_stretch(stretch, packets),
+                Some(_) => skipped == 0,
+                None => !stretch.is_tunnelled,
+            };
+        if is_taken {
+            self.darkness.pass_frames(last_us);
+            self.counters.skipped.add_many(Skip::NotTcp, skipped as u64);
+            self.counters.packets += packets.len() as u64;
+            if !packets.is_empty() {
+                self.stations = stretch.stations;
+            }
+            dispatch!(self.batcher.open_step().sorter.level, _ => self.accept_all(packets, first_us));
+        }
+        is_taken
+    }
+
+    /// The packets lie in the open window, and count their times from `first_us`.
     #[inline(always)]
-    fn get<S: Simd>(self, _: S, _: &Parser, _: &Frame, time: u32, out: &mut Parsed) -> Outcome {
-        let (&outcome, packet) = self;
-        // Another core has written the packets.
-        let later = std::ptr::from_ref(packet).wrapping_add(PREFETCH_PACKETS);
-        prefetch_far(later);
-        prefetch_far(later.wrapping_byte_add(CACHE_LINE_BYTES));
-        *out = *packet;
-        let mut row = packet.row;
-        row.set_time(time);
-        out.row = row;
-        outcome
+    fn accept_all(&mut self, mut packets: &[Parsed], first_us: u64) {
+        let step = self.batcher.open_step();
+        while !packets.is_empty() {
+            let (_, origin_us, places) = step.free_places();
+            let (some, rest) = packets.split_at(places.len().min(packets.len()));
+            for (place, packet) in places.iter_mut().zip(some) {
+                let later = std::ptr::from_ref(packet).wrapping_add(PREFETCH_PACKETS);
+                prefetch_far(later);
+                prefetch_far(later.wrapping_byte_add(size_of::<Parsed>() / 2));
+                *place = *packet;
+                place.row.set_time(packet.row.time() + (first_us - origin_us) as u32);
+            }
+            step.accept_many(some.len(), first_us + u64::from(some[some.len() - 1].row.time()));
+            packets = rest;
+        }
     }
 }

@@ -14,7 +14,7 @@ use crosstap_packet::{
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
-pub use self::ahead::{ParseNow, ParsedAhead, PlainParse};
+pub use self::ahead::{ParsedAhead, Stretch};
 use self::mirror_order::{Held, MirrorOrder};
 use self::tunnel_watch::TunnelWatch;
 use crate::darkness::Darkness;
@@ -147,14 +147,7 @@ impl<C: Cutter> Feed<C> {
         frames: impl Iterator<Item = Frame<'f>>,
         each: impl FnMut(&Parsed, u64),
     ) {
-        let frames = frames.map(|frame| (frame, ParseNow));
         dispatch!(self.batcher.open_step().sorter.level, simd => self.push_with(simd, frames, each));
-    }
-
-    /// Like [`push_all`](Self::push_all), for frames that may have been [parsed ahead](ParsedAhead).
-    #[inline(always)]
-    pub fn push_parsed<'f>(&mut self, frames: impl Iterator<Item = (Frame<'f>, impl PlainParse)>) {
-        dispatch!(self.batcher.open_step().sorter.level, simd => self.push_with(simd, frames, |_, _| ()));
     }
 
     /// Plain frames that come in order, in the open window and after no silence, go through a loop that keeps all it
@@ -163,7 +156,7 @@ impl<C: Cutter> Feed<C> {
     fn push_with<'f, S: Simd>(
         &mut self,
         simd: S,
-        mut frames: impl Iterator<Item = (Frame<'f>, impl PlainParse)>,
+        mut frames: impl Iterator<Item = Frame<'f>>,
         mut each: impl FnMut(&Parsed, u64),
     ) {
         loop {
@@ -178,10 +171,10 @@ impl<C: Cutter> Feed<C> {
             let mut dark_us = None;
             let interruption = loop {
                 let Some(out) = &mut place else { break None };
-                let Some((frame, parse)) = frames.next() else { break Some(None) };
+                let Some(frame) = frames.next() else { break Some(None) };
                 let is_routine = frame.time_us.wrapping_sub(last_us) <= pause_us && frame.time_us < end_us;
                 let time = frame.time_us.wrapping_sub(origin_us) as u32;
-                let parsed = if is_routine { parse.get(simd, &self.parser, &frame, time, out) } else { None };
+                let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
                 match (parsed, &mut self.tunnels) {
                     (Some((Ok(()), false)), _) => (place, last_packet) = (free.next(), frame.data),
                     (Some((Err(skip), false)), None) => self.counters.skipped.add(skip),

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crosstap_packet::{Frame, Parsed, Wrapping};
 
+use super::Stretch;
 use crate::darkness::{Activity, Darkness};
 
 pub(super) struct TunnelWatch {
@@ -43,6 +44,23 @@ impl TunnelWatch {
             self.is_mirror = wrapping == Wrapping::Mirror;
         }
         dark_us
+    }
+
+    /// Takes a stretch that came in tunnels, with its packets, unless a silence in it is worth judging.
+    pub fn pass_stretch(&mut self, stretch: &Stretch, packets: &[Parsed]) -> bool {
+        let is_routine = stretch.is_routine(&self.darkness);
+        if is_routine {
+            self.was_busy = None;
+            self.darkness.pass_frames(*stretch.span_us.end());
+            for packet in packets {
+                self.handle_tunnelled(
+                    stretch.span_us.start() + u64::from(packet.row.time()),
+                    Wrapping::Tunnel,
+                    Some(packet),
+                );
+            }
+        }
+        is_routine
     }
 
     /// Takes a frame with neither TCP nor a tunnel. If the tunnels may be traffic on the mirrored link, it can show

@@ -70,12 +70,12 @@ fn feed(frames: &[Owned], round_frames: usize, threads: usize) -> Made {
         ClockGuard::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4, clocks(start_us), start_us);
     guard.set_sealing_threads(threads);
     for round in frames.chunks(round_frames) {
-        let some = |places: Range<usize>, _| round[places].iter().map(Owned::captured);
+        let some = |places: Range<usize>| round[places].iter().map(Owned::captured);
         let end_us = round.iter().rev().take(2).map(|frame| frame.time_us).min().unwrap();
         guard.handle_clocks(clocks(end_us));
         match &crew {
             Some(crew) => crew.push(&mut guard, round.len(), some),
-            None => guard.push_all(some(0..round.len(), true)),
+            None => guard.push_all(some(0..round.len())),
         }
         guard.advance(end_us);
     }
