@@ -7,7 +7,7 @@ use crate::{Row, tcp};
 
 /// What a frame's IP version and the length of its TCP header say about it.
 #[derive(Clone, Copy)]
-#[repr(C, align(32))]
+#[repr(C, align(256))]
 pub struct Layout {
     /// The bits that count, of the 32 bytes before TCP.
     pub addresses: [u32; 8],

@@ -13,29 +13,25 @@ use crate::Sharding;
 use crate::darkness::Activity;
 use crate::rows::Opening;
 
-/// The cache grows to keep so many lines for each direction that a step enters.
-const LINES_EACH: usize = 2;
+/// The cache grows to keep a line for so many of a step's misses. Packets come in bursts, so a larger one saves less in
+/// misses than it costs in memory.
+const MISSES_EACH: usize = 2;
 const MIN_LINES: usize = 16;
-/// These take 64 MiB.
-const MAX_LINES: usize = 1 << 20;
-/// Steps are counted in the bits that [`Flow::ports`] leaves free.
-const ONE_STEP: u64 = 1 << 33;
+/// These take 16 MiB.
+const MAX_LINES: usize = 1 << 18;
 
 pub struct Directions {
     sharding: Sharding,
     /// A power of two of them.
     lines: Vec<Line>,
-    /// Lines of other steps match nothing, so the cache needs no clearing.
-    step: u64,
-    /// How many directions this step has entered, not counting those of a SYN or RST.
-    entered: usize,
+    /// In this step, not counting those of a SYN or RST.
+    misses: usize,
     openings: Box<Each<Opening>>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 #[repr(C, align(64))]
 struct Line {
-    /// With the step added to its ports.
     flow: Flow,
     route: Route,
     hash: u32,
@@ -44,32 +40,40 @@ struct Line {
 }
 
 impl Line {
+    /// No flow has these ports.
+    const EMPTY: Line = Line {
+        flow: Flow { addresses: [0; _], ports: u64::MAX },
+        route: Route { opening: 0, shard: 0, connection: 0 },
+        hash: 0,
+        first: 0,
+    };
+
     #[inline(always)]
-    fn holds<S: Simd>(&self, simd: S, flow: &Flow, step: u64) -> bool {
+    fn holds<S: Simd>(&self, simd: S, flow: &Flow) -> bool {
         let own = u32x8::load_array_ref(simd, &self.flow.addresses);
         let unequal = own.simd_ne(u32x8::load_array_ref(simd, &flow.addresses)).to_bitmask();
-        unequal | (self.flow.ports ^ flow.ports ^ step) == 0
+        unequal | (self.flow.ports ^ flow.ports) == 0
     }
 }
 
 /// Few packets follow a SYN or RST. So those all share one line, and a flood of them leaves the others alone.
 #[inline(always)]
 fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
-    const ODD: [u64; 2] = [0x9e37_79b9_7f4a_7c15, 0xd1b5_4a32_d192_ed03];
+    const ODD: u128 = 0x9e37_79b9_7f4a_7c15;
+    // It leaves out IPv6's prefixes, since flows that differ in nothing else are rare.
     let pair = |at: usize| u64::from(flow.addresses[at]) | u64::from(flow.addresses[at + 1]) << 32;
-    let (first, second) = (pair(0).wrapping_add(pair(2)) ^ flow.ports, pair(4).wrapping_add(pair(6)));
-    let product = u128::from(first ^ ODD[0]) * u128::from(second ^ ODD[1]);
-    let hash = (product as u64 ^ (product >> 64) as u64).wrapping_mul(ODD[0]) >> 32;
+    let product = u128::from(pair(2).wrapping_add(flow.ports) ^ pair(6)) * ODD;
+    let hash = product as u64 ^ (product >> 64) as u64;
     std::hint::select_unpredictable(row.flags().any(Flags::SYN | Flags::RST), 0, hash as u32)
 }
 
 impl Directions {
-    pub const BYTES_EACH: usize = LINES_EACH * size_of::<Line>();
+    pub const BYTES_EACH: usize = size_of::<Line>() / MISSES_EACH;
 
     pub fn new(sharding: Sharding) -> Directions {
         let opening = Opening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
-        let lines = vec![Line::default(); MIN_LINES];
-        Directions { sharding, lines, step: ONE_STEP, entered: 0, openings: Box::new([opening; _]) }
+        let lines = vec![Line::EMPTY; MIN_LINES];
+        Directions { sharding, lines, misses: 0, openings: Box::new([opening; _]) }
     }
 
     /// The memory that this step's directions need.
@@ -80,23 +84,21 @@ impl Directions {
 
     #[inline(always)]
     fn needed_lines(&self) -> usize {
-        MAX_LINES.min(LINES_EACH * self.entered)
+        MAX_LINES.min(self.misses / MISSES_EACH)
     }
 
     /// Forgets the step. It gives memory back if an earlier step needed far more.
     pub fn restart(&mut self) {
         if self.lines.len() > MIN_LINES.max(4 * self.needed_lines()) {
-            self.lines = vec![Line::default(); self.lines.len() / 2];
+            self.lines = vec![Line::EMPTY; self.lines.len() / 2];
         }
-        (self.step, self.entered) = (self.step.wrapping_add(ONE_STEP), 0);
-        if self.step == 0 {
-            self.shrink();
-        }
+        self.lines.fill(Line::EMPTY);
+        self.misses = 0;
     }
 
     /// Between steps, frees the cache.
     pub fn shrink(&mut self) {
-        (self.lines, self.step) = (vec![Line::default(); MIN_LINES], ONE_STEP);
+        self.lines = vec![Line::EMPTY; MIN_LINES];
     }
 
     /// Sets the group's hashes, and starts fetching their lines.
@@ -129,12 +131,12 @@ impl Directions {
     /// Returns the packets that it has not found. It has no branch, so its loads overlap.
     #[inline(always)]
     fn look_up<S: Simd>(&self, simd: S, group: &mut Group) -> u64 {
-        let (last, step, mut missed) = (self.lines.len() - 1, self.step, 0);
+        let (last, mut missed) = (self.lines.len() - 1, 0);
         let lines = &self.lines[..=last];
         for at in group.places().rev() {
             let line = &lines[group.hashes[at] as usize & last];
             group.routes[at] = line.route;
-            missed = 2 * missed + u64::from(!line.holds(simd, &group.packets[at].flow, step));
+            missed = 2 * missed + u64::from(!line.holds(simd, &group.packets[at].flow));
         }
         missed
     }
@@ -143,15 +145,15 @@ impl Directions {
     /// others get that packet's place for their opening.
     #[inline(always)]
     fn enter<S: Simd>(&mut self, simd: S, group: &mut Group, missed: u64) -> [u64; 2] {
-        let (last, step, mut new, mut v6) = (self.lines.len() - 1, self.step, 0, 0);
+        let (last, mut new, mut v6) = (self.lines.len() - 1, 0, 0);
         let lines = &mut self.lines[..=last];
         for at in set_bits(missed).map(|at| at % GROUP_PACKETS) {
             let (flow, hash) = (&group.packets[at].flow, group.hashes[at]);
             let line = &mut lines[hash as usize & last];
             // The line may hold a direction that the look-up did not find only if this loop has entered it.
-            let is_new = !line.holds(simd, flow, step);
+            let is_new = !line.holds(simd, flow);
             line.first = std::hint::select_unpredictable(is_new, at as u8, line.first);
-            (line.flow, line.hash) = (Flow { ports: flow.ports | step, ..*flow }, hash);
+            (line.flow, line.hash) = (*flow, hash);
             group.routes[at].opening = line.first.into();
             (new, v6) = (new | u64::from(is_new) << at, v6 | u64::from(flow.is_v6()) << at);
         }
@@ -171,7 +173,7 @@ impl Directions {
             line.route = *route;
             route.opening = logs.open(route.shard, &self.openings[at]);
             line.route.opening = route.opening;
-            self.entered += usize::from(hash != 0);
+            self.misses += usize::from(hash != 0);
         }
     }
 
@@ -189,7 +191,7 @@ impl Directions {
     #[cold]
     fn grow(&mut self) {
         let len = self.needed_lines().next_power_of_two();
-        for line in std::mem::replace(&mut self.lines, vec![Line::default(); len]) {
+        for line in std::mem::replace(&mut self.lines, vec![Line::EMPTY; len]) {
             self.lines[line.hash as usize % len] = line;
         }
     }
