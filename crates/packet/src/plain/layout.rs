@@ -11,41 +11,44 @@ use crate::{Row, tcp};
 pub struct Layout {
     /// The bits that count, of the 32 bytes before TCP.
     pub addresses: [u32; 8],
-    /// Picks a row's timestamps from TCP's last 16 bytes, and its IP fields from the 16 bytes from the EtherType on.
+    /// Picks a row's fields from two halves. The first has TCP's bytes 4 to 11, and its last eight. The second has twelve
+    /// bytes from the EtherType on, and TCP's bytes 12 to 15.
     pub picks: Picks,
-    /// Makes the payload's length of the IP length, and adds the marks.
+    /// Makes the payload's length of the IP length.
     pub added: [u32; 8],
     /// For [`Flow::ports`](crate::Flow::ports).
     pub family: u64,
+    pub marks: u32,
     /// The bytes of headers that the IP length counts. More than any length if TCP's is too short.
     pub overhead: u32,
     /// The header has no options but timestamps if these bits of its last twelve bytes' first word have this value.
     pub checked: u32,
     pub expected: u32,
-    /// By how much the headers are longer than the shortest.
-    pub extra_len: u8,
+    pub options_len: u8,
 }
 
 impl Layout {
     const fn new(is_v6: bool, words: u32) -> Layout {
         let (v6, stamped) = (if is_v6 { !0 } else { 0 }, if words == 8 { !0 } else { 0 });
-        let (mut picks, mut at) = ([ZERO; 32], 4 * Row::TS_VAL);
-        while words == 8 && at < 4 * Row::SIZES {
+        let (mut picks, mut at) = ([ZERO; 32], 0);
+        while at < 4 * if words == 8 { Row::SIZES } else { Row::TS_VAL } {
             picks[at] = at as u8 ^ 3;
             at += 1;
         }
         [picks[16], picks[17], picks[18], picks[19], picks[23]] =
             if is_v6 { [7, 6, ZERO, ZERO, 9] } else { [5, 4, 7, 6, 10] };
+        [picks[20], picks[21], picks[22]] = [15, 14, 13];
         let overhead = if words < 5 { u32::MAX } else { 4 * words + (20 & !v6) };
         Layout {
             addresses: [v6, v6, v6, v6, v6, v6, !0, !0],
             picks: Picks::new(picks),
-            added: [0, 0, 0, 0, overhead.wrapping_neg(), 0, Row::STAMPED & stamped | Row::V6 & v6, 0],
+            added: [0, 0, 0, 0, overhead.wrapping_neg(), 0, 0, 0],
+            marks: Row::STAMPED & stamped | Row::V6 & v6,
             family: (is_v6 as u64) << 32,
             overhead,
+            options_len: 4 * words.saturating_sub(5) as u8,
             checked: stamped,
             expected: if words == 5 { 0 } else { u32::from_ne_bytes(tcp::STAMPS_START) },
-            extra_len: (4 * words.saturating_sub(5) + (20 & v6)) as u8,
         }
     }
 }
@@ -90,9 +93,3 @@ impl Picks {
 
 /// Picks no byte.
 const ZERO: u8 = 0x80;
-/// Picks a row's sequence number, ACK, window and flags from TCP's first 16 bytes.
-#[rustfmt::skip]
-pub const PICKS: Picks = Picks::new([
-    7, 6, 5, 4, 11, 10, 9, 8, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO,
-    ZERO, ZERO, ZERO, ZERO, 15, 14, 13, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO, ZERO,
-]);

@@ -7,8 +7,8 @@ mod options;
 mod unwrap;
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, u8x16, u8x32, u32x8, u64x2};
-use layout::{LAYOUTS, PICKS};
+use fearless_simd::{Level, mask32x4, u8x16, u8x32, u32x4, u32x8, u64x2};
+use layout::LAYOUTS;
 
 use crate::ip::protocol::TCP;
 use crate::link::link_type;
@@ -90,33 +90,35 @@ fn family(head: &[u8; 54]) -> usize {
 fn is_plain<S: Simd, const PROTOCOL: u8>(simd: S, head: &[u8; 54], typed: u16) -> bool {
     let load = |bytes: &[u8]| u8x16::from_slice(simd, bytes);
     let [checked, expected] = &const { &starts(PROTOCOL) }[family(head)];
-    let wrong: u64x2<S> = (load(&head[12..28]) & load(checked) ^ load(expected)).bitcast();
+    let wrong: u64x2<S> = ((load(&head[12..28]) ^ load(expected)) & load(checked)).bitcast();
     wrong[0] & (!0xffff | u64::from(typed)) | wrong[1] == 0
 }
 
 /// Reads a frame that [`is_plain`].
 #[inline(always)]
 fn read<S: Simd>(simd: S, data: &[u8], frame_len: u32, time: u32, out: &mut Parsed) -> Option<()> {
-    let load = |bytes: &[u8; 16]| u8x16::load_array_ref(simd, bytes);
+    let load = |bytes: &[u8; 16]| u8x16::load_array_ref(simd, bytes).bitcast::<u32x4<S>>();
     let head: &[u8; 54] = data.first_chunk()?;
     let (start, is_v6) = (load(head[12..].first_chunk()?), family(head));
     let tcp_at = 34 + 20 * is_v6;
-    let (addresses, fields) = data.get(..tcp_at + 16)?.split_last_chunk::<16>()?;
-    let layout = &LAYOUTS[usize::from(fields[12] >> 4)][is_v6];
-    let headers = data.get(..54 + usize::from(layout.extra_len))?;
+    let layout = &LAYOUTS[usize::from(data.get(tcp_at + 12)? >> 4)][is_v6];
+    let headers = data.get(..tcp_at + 20 + usize::from(layout.options_len))?;
     let ip_len = u32::from(u16::from_be_bytes(*head[16 + 2 * is_v6..].first_chunk()?));
     // A longer frame may hold more segments than its IP length says.
     if ip_len < layout.overhead || frame_len >= ip_len + tcp::MIN_OFFLOADED_LEN {
         return None;
     }
 
-    let addresses: u32x8<S> = u8x32::load_array_ref(simd, addresses.last_chunk()?).bitcast();
+    let (ip, tcp) = headers.split_at(tcp_at);
+    let addresses: u32x8<S> = u8x32::load_array_ref(simd, ip.last_chunk()?).bitcast();
     out.flow.addresses = *(addresses & u32x8::load_array_ref(simd, &layout.addresses));
-    out.flow.ports = layout.family | u64::from(u32::from_le_bytes(*fields.first_chunk()?));
+    out.flow.ports = layout.family | u64::from(u32::from_le_bytes(*tcp.first_chunk()?));
     let last = headers.last_chunk::<16>()?;
-    let row = PICKS.from(load(fields).combine(load(fields))) | layout.picks.from(load(last).combine(start));
+    let numbers = mask32x4::from_bitmask(simd, 0b0011).select(load(tcp[4..].first_chunk()?), load(last));
+    let others = mask32x4::from_bitmask(simd, 0b0111).select(start, load(tcp.first_chunk()?));
+    let row = layout.picks.from(numbers.combine(others).bitcast());
     (out.row.0, out.extra) = (*(row + u32x8::load_array_ref(simd, &layout.added)), Extra::NONE);
-    out.row.0[Row::CLOCK] = layout.added[Row::CLOCK] | time;
+    out.row.0[Row::CLOCK] = layout.marks | time;
     if u32::from_ne_bytes(*last[4..].first_chunk()?) & layout.checked != layout.expected {
         std::hint::cold_path();
         options::replace(simd, &headers[tcp_at + 20..], headers.last_chunk()?, out);

@@ -166,17 +166,18 @@ impl<C: Cutter> Feed<C> {
                 self.darkness.routine().filter(|&(last_us, _)| is_plain && last_us >= open_us.start);
             let (mut last_us, pause_us, end_us) =
                 routine.map_or((0, 0, 0), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
-            let (first_us, mut free) = (last_us, places.iter_mut());
-            let (mut place, mut last_packet) = (free.next(), &[][..]);
+            let (first_us, mut free, mut last_packet) = (last_us, &mut *places, None::<&[u8; 12]>);
             let mut dark_us = None;
             let interruption = loop {
-                let Some(out) = &mut place else { break None };
                 let Some(frame) = frames.next() else { break Some(None) };
+                let Some(out) = free.first_mut() else { break None };
                 let is_routine = frame.time_us.wrapping_sub(last_us) <= pause_us && frame.time_us < end_us;
                 let time = frame.time_us.wrapping_sub(origin_us) as u32;
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
                 match (parsed, &mut self.tunnels) {
-                    (Some((Ok(()), false)), _) => (place, last_packet) = (free.next(), frame.data),
+                    (Some((Ok(()), false)), _) => {
+                        (free, last_packet) = (&mut free[1..], frame.data.first_chunk())
+                    }
                     (Some((Err(skip), false)), None) => self.counters.skipped.add(skip),
                     (Some((outcome, is_tunnelled)), Some(tunnels)) => {
                         std::hint::cold_path();
@@ -184,12 +185,12 @@ impl<C: Cutter> Feed<C> {
                             true => tunnels.handle_tunnelled(
                                 frame.time_us,
                                 Wrapping::Tunnel,
-                                outcome.ok().map(|()| &**out),
+                                outcome.ok().map(|()| &*out),
                             ),
-                            false => tunnels.handle_other(&frame, self.may_have_hosts_frames),
+                            false => tunnels.handle_other(&Frame { ..frame }, self.may_have_hosts_frames),
                         };
                         match outcome {
-                            Ok(()) => (place, last_packet) = (free.next(), frame.data),
+                            Ok(()) => (free, last_packet) = (&mut free[1..], frame.data.first_chunk()),
                             Err(skip) => self.counters.skipped.add(skip),
                         }
                         if dark_us.is_some() {
@@ -204,8 +205,8 @@ impl<C: Cutter> Feed<C> {
                 }
                 last_us = frame.time_us;
             };
-            self.stations.note(last_packet);
-            let left = free.len() + usize::from(place.is_some());
+            self.stations.note(last_packet.map_or(&[], |addresses| addresses));
+            let left = free.len();
             let taken = places.len() - left;
             if last_us > first_us {
                 self.darkness.pass_frames(last_us);
