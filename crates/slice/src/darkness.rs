@@ -181,13 +181,13 @@ impl Darkness {
 ///
 /// A connection has three notes: of its last bare ACK, of its last SYN, and of its last other packet. So a packet costs
 /// one store. A note is a time, above a bit for a FIN or RST.
-pub(crate) struct Activity(Box<[u64; 4 * CONNECTIONS]>);
+pub(crate) struct Activity([u64; 4 * CONNECTIONS]);
 
 const CONNECTIONS: usize = 256;
 
 impl Default for Activity {
     fn default() -> Activity {
-        Activity(Box::new([0; _]))
+        Activity([0; _])
     }
 }
 

@@ -3,21 +3,19 @@
 //! Directions are kept in a direct-mapped *cache*, not a table. A miss only makes one more opening, and sorting joins a
 //! key's openings anyway. So the hash needs no secret: flows that are chosen to collide cost no more than new ones.
 
-use crosstap_packet::{Flags, Flow, FlowKey, Parsed, Side, prefetch_far, set_bits};
+use crosstap_packet::{Flags, Flow, FlowKey, Parsed, Side, prefetch_far};
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x8};
 
-use super::group::{Each, GROUP_PACKETS, Group, Route};
+use super::group::{Each, GROUP_PACKETS, Group, Route, places};
 use super::logs::Logs;
 use crate::Sharding;
 use crate::darkness::Activity;
 use crate::rows::Opening;
 
-/// The cache grows to keep a line for so many of a step's misses. Packets come in bursts, so a larger one saves less in
-/// misses than it costs in memory.
-const MISSES_EACH: usize = 2;
+/// Between these bounds the cache grows to keep a line for each of a step's misses. The most take 16 MiB: packets come in
+/// bursts, so more lines save less in misses than they cost in waiting for memory.
 const MIN_LINES: usize = 16;
-/// These take 16 MiB.
 const MAX_LINES: usize = 1 << 18;
 
 pub struct Directions {
@@ -56,7 +54,8 @@ impl Line {
     }
 }
 
-/// Few packets follow a SYN or RST. So those all share one line, and a flood of them leaves the others alone.
+/// Few packets follow a SYN or RST. So those get the hash zero, which takes no line, and a flood of them leaves
+/// the cache alone.
 #[inline(always)]
 fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
     const ODD: u128 = 0x9e37_79b9_7f4a_7c15;
@@ -67,8 +66,18 @@ fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
     std::hint::select_unpredictable(row.flags().any(Flags::SYN | Flags::RST), 0, hash as u32)
 }
 
+/// The packets whose hash is not zero.
+#[inline(always)]
+fn with_hashes<S: Simd>(simd: S, group: &Group) -> u64 {
+    let mut packets = 0;
+    for hashes in group.hashes.as_chunks().0.iter().rev() {
+        packets = packets << 8 | u32x8::load_array_ref(simd, hashes).simd_ne(0).to_bitmask();
+    }
+    packets
+}
+
 impl Directions {
-    pub const BYTES_EACH: usize = size_of::<Line>() / MISSES_EACH;
+    pub const BYTES_EACH: usize = size_of::<Line>();
 
     pub fn new(sharding: Sharding) -> Directions {
         let opening = Opening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
@@ -84,7 +93,7 @@ impl Directions {
 
     #[inline(always)]
     fn needed_lines(&self) -> usize {
-        MAX_LINES.min(self.misses / MISSES_EACH)
+        MAX_LINES.min(self.misses)
     }
 
     /// Forgets the step. It gives memory back if an earlier step needed far more.
@@ -117,12 +126,18 @@ impl Directions {
         if missed == 0 {
             return;
         }
-        let new = dispatch!(level, simd => self.enter(simd, group, missed));
-        dispatch!(level, _ => self.open(group, new, logs));
-        for at in set_bits(missed & !(new[0] | new[1])) {
-            let first = group.routes[at % GROUP_PACKETS].opening as usize;
-            group.routes[at % GROUP_PACKETS] = group.routes[first % GROUP_PACKETS];
+        let cached = missed & dispatch!(level, simd => with_hashes(simd, group));
+        let entered = dispatch!(level, simd => self.enter(simd, group, cached));
+        let followers = cached & !entered;
+        dispatch!(level, _ => self.open(group, missed & !followers, logs));
+        let last = self.lines.len() - 1;
+        for at in places(entered) {
+            self.lines[group.hashes[at] as usize & last].route = group.routes[at];
         }
+        for at in places(followers) {
+            group.routes[at] = group.routes[group.routes[at].opening as usize % GROUP_PACKETS];
+        }
+        self.misses += entered.count_ones() as usize;
         if self.needed_lines() > self.lines.len() {
             self.grow();
         }
@@ -141,13 +156,13 @@ impl Directions {
         missed
     }
 
-    /// Gives lines to the `missed` packets. Returns those that are the first of their direction, by IP version. The
+    /// Gives lines to the `missed` packets. Returns those that are the first of their direction. The
     /// others get that packet's place for their opening.
     #[inline(always)]
-    fn enter<S: Simd>(&mut self, simd: S, group: &mut Group, missed: u64) -> [u64; 2] {
-        let (last, mut new, mut v6) = (self.lines.len() - 1, 0, 0);
+    fn enter<S: Simd>(&mut self, simd: S, group: &mut Group, missed: u64) -> u64 {
+        let (last, mut new) = (self.lines.len() - 1, 0);
         let lines = &mut self.lines[..=last];
-        for at in set_bits(missed).map(|at| at % GROUP_PACKETS) {
+        for at in places(missed) {
             let (flow, hash) = (&group.packets[at].flow, group.hashes[at]);
             let line = &mut lines[hash as usize & last];
             // The line may hold a direction that the look-up did not find only if this loop has entered it.
@@ -155,31 +170,25 @@ impl Directions {
             line.first = std::hint::select_unpredictable(is_new, at as u8, line.first);
             (line.flow, line.hash) = (*flow, hash);
             group.routes[at].opening = line.first.into();
-            (new, v6) = (new | u64::from(is_new) << at, v6 | u64::from(flow.is_v6()) << at);
+            new |= u64::from(is_new) << at;
         }
-        [new & !v6, new & v6]
+        new
     }
 
     /// Each IP version has a loop without branches, in which the keyed hashes' long chains of steps overlap.
     #[inline(always)]
-    fn open(&mut self, group: &mut Group, [v4, v6]: [u64; 2], logs: &mut Logs) {
-        self.assign_shards(group, v4, false);
+    fn open(&mut self, group: &mut Group, packets: u64, logs: &mut Logs) {
+        let v6 = places(packets).fold(0, |v6, at| v6 | u64::from(group.packets[at].flow.is_v6()) << at);
+        self.assign_shards(group, packets & !v6, false);
         self.assign_shards(group, v6, true);
-        let last = self.lines.len() - 1;
-        for at in set_bits(v4 | v6).map(|at| at % GROUP_PACKETS) {
-            let (route, hash) = (&mut group.routes[at], group.hashes[at]);
-            let line = &mut self.lines[hash as usize & last];
-            // Copying a route just after one of its fields was written would stall the processor.
-            line.route = *route;
-            route.opening = logs.open(route.shard, &self.openings[at]);
-            line.route.opening = route.opening;
-            self.misses += usize::from(hash != 0);
+        for at in places(packets) {
+            group.routes[at].opening = logs.open(group.routes[at].shard, &self.openings[at]);
         }
     }
 
     #[inline(always)]
     fn assign_shards(&mut self, group: &mut Group, packets: u64, is_v6: bool) {
-        for at in set_bits(packets).map(|at| at % GROUP_PACKETS) {
+        for at in places(packets) {
             let flow = &group.packets[at].flow;
             let (key, sender) = flow.key_as(is_v6);
             let (shard, key_hash) = self.sharding.shard_and_hash(&key, is_v6);

@@ -1,11 +1,17 @@
 //! Packets that go through each of a step's loops together.
 
-use crosstap_packet::Parsed;
+use crosstap_packet::{Parsed, set_bits};
 
 /// So that a set of them is the bits of one word.
 pub const GROUP_PACKETS: usize = u64::BITS as usize;
 
 pub type Each<T> = [T; GROUP_PACKETS];
+
+/// The places of a set of packets.
+#[inline(always)]
+pub fn places(packets: u64) -> impl Iterator<Item = usize> {
+    set_bits(packets).map(|at| at % GROUP_PACKETS)
+}
 
 /// Only the first `len` packets count.
 #[repr(C, align(64))]

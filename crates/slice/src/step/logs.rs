@@ -3,10 +3,10 @@
 //! Rows lie in chunks, which a sealed shard gives back to a pool. So a tap holds little more than one step, however
 //! its traffic moves between the shards, and no row is moved to make room.
 
-use crosstap_packet::{Row, prefetch_far, set_bits};
+use crosstap_packet::{Row, prefetch_far};
 
 use super::StepSize;
-use super::group::{GROUP_PACKETS, Group};
+use super::group::{Group, places};
 use crate::darkness::Activity;
 use crate::rows::{Log, Opening};
 
@@ -60,7 +60,7 @@ impl Logs {
             row.0[Row::NUMBER] = route.opening;
             prefetch_far(std::ptr::from_ref(row).wrapping_byte_add(AHEAD_BYTES));
         }
-        for at in set_bits(with_extras).map(|at| at % GROUP_PACKETS) {
+        for at in places(with_extras) {
             append(&mut self.logs[usize::from(group.routes[at].shard)].extras, &group.packets[at].extra);
         }
         self.size.items += group.len;
