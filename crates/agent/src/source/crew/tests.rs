@@ -152,3 +152,17 @@ fn erspan_frames_that_overtake_each_other_or_are_lost() {
     let made = assert_same_with_help(&frames, 8 * PIECE_FRAMES);
     assert_eq!((gaps(&made), packets(&made.batches)), (vec![3], frames.len()));
 }
+
+#[test]
+fn a_tunnel_that_goes_dark_while_plain_traffic_goes_on() {
+    let mut frames = generate("demo,taps=1,pps=8k,established=300,duration=10s");
+    for (at, frame) in frames.iter_mut().enumerate() {
+        if at % 5 == 0 && !(5..7).contains(&(frame.time_us / SECOND % 60)) {
+            let protocol_at = if frame.data[12] == 8 { 23 } else { 20 };
+            frame.data[protocol_at] = 17;
+        }
+    }
+    let tunnelled = frames.iter_mut().filter(|frame| !(5..7).contains(&(frame.time_us / SECOND % 60)));
+    tunnelled.for_each(|frame| frame.wrap_in_vxlan(2));
+    assert_eq!(gaps(&assert_same_with_help(&frames, 9000)), [5, 7, 8]);
+}
