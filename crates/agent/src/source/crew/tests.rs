@@ -164,5 +164,6 @@ fn a_tunnel_that_goes_dark_while_plain_traffic_goes_on() {
     }
     let tunnelled = frames.iter_mut().filter(|frame| !(5..7).contains(&(frame.time_us / SECOND % 60)));
     tunnelled.for_each(|frame| frame.wrap_in_vxlan(2));
-    assert_eq!(gaps(&assert_same_with_help(&frames, 9000)), [5, 7, 8]);
+    // The plain packets have ended the earlier batches by the time that the darkness is known.
+    assert_eq!(gaps(&assert_same_with_help(&frames, 9000)), [7, 8]);
 }
