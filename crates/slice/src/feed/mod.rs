@@ -169,8 +169,8 @@ impl<C: Cutter> Feed<C> {
             let (first_us, mut free, mut last_packet) = (last_us, &mut *places, None::<&[u8; 12]>);
             let mut dark_us = None;
             let interruption = loop {
-                let Some(frame) = frames.next() else { break Some(None) };
                 let Some(out) = free.first_mut() else { break None };
+                let Some(frame) = frames.next() else { break Some(None) };
                 let is_routine = frame.time_us.wrapping_sub(last_us) <= pause_us && frame.time_us < end_us;
                 let time = frame.time_us.wrapping_sub(origin_us) as u32;
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
