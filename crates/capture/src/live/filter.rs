@@ -5,7 +5,7 @@ use libc::{
 };
 
 /// Ethernet, IPv4 and TCP, each with the most options.
-const PLAIN_TCP_BYTES: u32 = 14 + 60 + 60;
+pub(super) const PLAIN_TCP_BYTES: u32 = 14 + 60 + 60;
 /// Reaches the TCP options inside Geneve with the most options, or inside several nested tunnels.
 const OTHER_BYTES: u32 = 512;
 

@@ -7,7 +7,7 @@ use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use crosstap_packet::prefetch;
+use crosstap_packet::{CACHE_LINE_BYTES, prefetch};
 use libc::{sockaddr_ll, tpacket_block_desc, tpacket_hdr_v1, tpacket3_hdr};
 
 use super::socket::Socket;
@@ -81,10 +81,13 @@ impl Mapping {
         unsafe { std::slice::from_raw_parts(self.start.add(offset as usize), len) }
     }
 
-    /// Starts loading the first bytes of a frame.
+    /// Starts loading up to three cache lines' worth of bytes, without a branch on how many.
     #[inline]
-    pub fn prefetch(&self, offset: u32) {
-        [0, 64].into_iter().for_each(|at| prefetch(self.start.wrapping_add(offset as usize + at)));
+    pub fn prefetch(&self, offset: u32, len: usize) {
+        for at in [0, len.min(CACHE_LINE_BYTES), len.min(2 * CACHE_LINE_BYTES), len.min(3 * CACHE_LINE_BYTES)]
+        {
+            prefetch(self.start.wrapping_add(offset as usize + at));
+        }
     }
 }
 

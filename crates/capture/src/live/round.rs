@@ -6,9 +6,12 @@ use std::sync::Arc;
 
 use crosstap_packet::Frame;
 
+use super::filter::PLAIN_TCP_BYTES;
 use super::ring::Mapping;
 
 const PREFETCH_FRAMES: usize = 12;
+/// Ethernet, IPv6, and TCP with timestamps.
+const USUAL_HEADER_BYTES: u16 = 14 + 40 + 32;
 
 /// What an interface has to tell since the last round. Take its gap first, then its frames, then its watermark.
 pub struct Round {
@@ -67,7 +70,9 @@ impl Round {
         let mut later = list.get(PREFETCH_FRAMES..).unwrap_or_default().iter();
         list.iter().map(move |waiting| {
             if let Some(later) = later.next() {
-                rings[usize::from(later.ring)].prefetch(later.offset);
+                let is_plain = u32::from(later.len) == PLAIN_TCP_BYTES;
+                let headers_len = if is_plain { USUAL_HEADER_BYTES } else { later.len };
+                rings[usize::from(later.ring)].prefetch(later.offset, headers_len.into());
             }
             // SAFETY: the ring has found the frame, and its block is held while this round exists.
             let data = unsafe { rings[usize::from(waiting.ring)].bytes(waiting.offset, waiting.len.into()) };
