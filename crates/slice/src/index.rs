@@ -7,6 +7,8 @@ const SLOTS: usize = 8;
 /// The table grows when its buckets hold this many on average.
 const LOAD: usize = 4;
 const MIN_BUCKETS: usize = 4;
+/// Memory for so many is never given back, or small slices would take and free it all the time.
+const KEPT_BUCKETS: usize = 256;
 
 /// An open-addressed table, kept small because the cache must hold it. A slot has a run's number in as many low
 /// bits as the table's size needs, and the hash's other bits above them. An empty slot is zero.
@@ -37,7 +39,7 @@ impl RunIndex {
         let buckets = (expected / LOAD + 1).next_power_of_two().max(MIN_BUCKETS);
         assert!(buckets * SLOTS < 1 << 31, "a step has too many connections");
         self.buckets.clear();
-        self.buckets.shrink_to(4 * buckets);
+        self.buckets.shrink_to(KEPT_BUCKETS.max(4 * buckets));
         self.buckets.resize(buckets, Bucket::default());
     }
 

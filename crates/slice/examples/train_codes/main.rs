@@ -19,15 +19,14 @@ use std::path::Path;
 
 use anyhow::Context;
 use crosstap_slice::training::{
-    CONTEXTS, FIRST_SUMMARY, LONGEST_WORD, NUMBER_BITS, NUMBERS, RAW_BITS_LIMIT, UNLISTED, clocks, hash,
-    raw_bits, shape,
+    CONTEXTS, FIRST_SUMMARY, NUMBER_BITS, NUMBERS, UNLISTED, clocks, hash, longest_word, raw_bits, shape,
 };
 use crosstap_slice::{SliceWriter, Sorter};
 use crosstap_timing::DEFAULT_BATCH_US;
 
-/// A symbol gets a word if its share of a context is at least this. That is less than would save bits, because one
-/// without a word also costs the reader a mispredicted branch.
-const LEAST_SHARE: f64 = 1.0 / (6 << LONGEST_WORD) as f64;
+/// A symbol gets a word if its share of a context is at least this much of what the longest stands for. That is
+/// less than would save bits, because one without a word also costs the reader a mispredicted branch.
+const LEAST_SHARE: f64 = 1.0 / 6.0;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Previous {
@@ -61,15 +60,24 @@ fn main() -> anyhow::Result<()> {
             writer.write_observed(&sorter.sort_packets(&packets, start_us), Some(&mut count));
         }
     }
-    let shapes = train(&shape_counts, 1, |symbol| raw_bits(&shape::FIELDS, symbol))?;
+    let shapes = train(&shape_counts, 1, longest_word(shape::FIELDS.len()), |symbol| {
+        raw_bits(&shape::FIELDS, symbol)
+    })?;
     std::fs::write(Path::new(&folder).join("shapes.txt"), shapes)?;
-    let clocks = train(&clocks_counts, shape::KINDS, |symbol| raw_bits(&clocks::FIELDS, symbol))?;
+    let clocks = train(&clocks_counts, shape::KINDS, longest_word(clocks::FIELDS.len()), |symbol| {
+        raw_bits(&clocks::FIELDS, symbol)
+    })?;
     Ok(std::fs::write(Path::new(&folder).join("clocks.txt"), clocks)?)
 }
 
 /// The text of one file. It prints what a packet of the sources takes with it.
-fn train(counts: &Counts, kinds: usize, raw_bits: impl Fn(u32) -> u32) -> anyhow::Result<String> {
-    let listed = commonest(counts, &raw_bits);
+fn train(
+    counts: &Counts,
+    kinds: usize,
+    longest: u32,
+    raw_bits: impl Fn(u32) -> u32,
+) -> anyhow::Result<String> {
+    let listed = commonest(counts);
     let numbers = BTreeMap::from_iter(listed.iter().copied().zip(0..));
     let number = |symbol| numbers.get(&symbol).copied().unwrap_or(UNLISTED);
     let mut followers = vec![BTreeMap::new(); NUMBERS * kinds];
@@ -90,9 +98,8 @@ fn train(counts: &Counts, kinds: usize, raw_bits: impl Fn(u32) -> u32) -> anyhow
     }
     let (mut word_bits, mut wordless) = (0.0, 0.0);
     for weights in &contexts {
-        let words = words(weights);
-        let lengths =
-            huffman::lengths(&Vec::from_iter(words.iter().map(|&(_, weight)| weight)), LONGEST_WORD);
+        let words = words(weights, longest);
+        let lengths = huffman::lengths(&Vec::from_iter(words.iter().map(|&(_, weight)| weight)), longest);
         let mut words = Vec::from_iter(lengths.into_iter().zip(words));
         words.sort_by_key(|&(len, (number, _))| (len, number));
         text.push_str("code");
@@ -116,23 +123,23 @@ fn train(counts: &Counts, kinds: usize, raw_bits: impl Fn(u32) -> u32) -> anyhow
 }
 
 /// The symbols to list, the commonest first.
-fn commonest(counts: &Counts, raw_bits: impl Fn(u32) -> u32) -> Vec<u32> {
+fn commonest(counts: &Counts) -> Vec<u32> {
     let mut totals = BTreeMap::<u32, f64>::new();
     counts.iter().for_each(|(&(.., symbol), weight)| *totals.entry(symbol).or_default() += weight);
     let (mut symbols, mut hashes) = (Vec::from_iter(totals.keys().copied()), HashSet::new());
     symbols.sort_by(|a, b| totals[b].total_cmp(&totals[a]));
-    symbols.retain(|&symbol| raw_bits(symbol) < RAW_BITS_LIMIT && hashes.insert(hash(symbol)));
+    symbols.retain(|&symbol| hashes.insert(hash(symbol)));
     symbols.truncate(UNLISTED);
     symbols
 }
 
 /// The numbers that get a word in a context, with their weights. `UNLISTED` stands for all others.
-fn words(weights: &[f64]) -> Vec<(usize, f64)> {
+fn words(weights: &[f64], longest: u32) -> Vec<(usize, f64)> {
     let total: f64 = weights.iter().sum();
     let mut words = Vec::from_iter(weights[..UNLISTED].iter().copied().enumerate());
     words.sort_by(|(_, a), (_, b)| b.total_cmp(a));
-    let common = words.partition_point(|&(_, weight)| weight > total * LEAST_SHARE);
-    words.truncate(common.clamp(1, 1 << (LONGEST_WORD - 2)));
+    let common = words.partition_point(|&(_, weight)| weight > total * LEAST_SHARE / f64::from(1 << longest));
+    words.truncate(common.clamp(1, 1 << (longest - 2)));
     words.push((UNLISTED, total - words.iter().map(|(_, weight)| weight).sum::<f64>()));
     words
 }

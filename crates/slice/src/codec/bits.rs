@@ -74,7 +74,12 @@ impl<'a, const BACKWARDS: bool> BitReader<'a, BACKWARDS> {
 
     #[inline(always)]
     pub fn skip(&mut self, width: u32) {
-        self.at = if BACKWARDS { self.at.wrapping_sub(width as usize) } else { self.at + width as usize };
+        self.advance(width as usize);
+    }
+
+    #[inline(always)]
+    pub fn advance(&mut self, bits: usize) {
+        self.at = if BACKWARDS { self.at.wrapping_sub(bits) } else { self.at + bits };
     }
 
     #[inline(always)]

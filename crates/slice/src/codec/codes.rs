@@ -22,10 +22,14 @@ pub const NUMBERS: usize = 1 << NUMBER_BITS;
 pub const FIRST_SUMMARY: usize = NUMBERS - Head::SUMMARIES;
 pub const UNLISTED: usize = FIRST_SUMMARY - 1;
 pub const CONTEXTS: usize = 32;
-/// No word of a code has more bits.
-pub const LONGEST_WORD: u32 = 9;
-/// Every listed symbol has fewer raw bits.
-pub const RAW_BITS_LIMIT: u32 = 32;
+/// A symbol with so many raw bits is *wide*. They are written and read field by field, which is slower.
+pub const WIDE_BITS: u32 = 32;
+
+/// The most bits of a word, for the part that has so many `fields`. Longer words would save few bits, and push the
+/// reader's tables out of the first-level cache.
+pub const fn longest_word(fields: usize) -> u32 {
+    if fields == shape::FIELDS.len() { 8 } else { 9 }
+}
 
 /// A symbol's hash is the highest bits of its product with a factor. No two listed symbols have the same.
 pub const HASH_FACTOR: u32 = 0x9e37_79b1;
@@ -88,13 +92,10 @@ impl Model {
 fn canonical_code(numbers_and_lengths: &[[u32; 2]]) -> Vec<Word> {
     let mut taken = 0u32;
     let words = Vec::from_iter(numbers_and_lengths.iter().map(|&[number, len]| {
-        let bits = taken.reverse_bits() >> (u32::BITS - LONGEST_WORD);
-        taken += 1 << (LONGEST_WORD - len);
+        let bits = taken.reverse_bits() >> u16::BITS;
+        taken += 1 << (u16::BITS - len);
         Word { number: number as usize, bits, len }
     }));
-    assert!(
-        taken == 1 << LONGEST_WORD && words.len() > 1,
-        "any bits begin with one word, which is not empty"
-    );
+    assert!(taken == 1 << u16::BITS && words.len() > 1, "any bits begin with one word, which is not empty");
     words
 }

@@ -8,7 +8,9 @@ use std::sync::LazyLock;
 use bytemuck::{Zeroable, zeroed_box};
 
 use super::bits::low_bits;
-use super::codes::{FIRST_SUMMARY, LONGEST_WORD, Model, NUMBER_BITS, NUMBERS, UNLISTED, Word, raw_bits};
+use super::codes::{
+    FIRST_SUMMARY, Model, NUMBER_BITS, NUMBERS, UNLISTED, WIDE_BITS, Word, longest_word, raw_bits,
+};
 use super::fields::{Class, Field};
 use super::symbols::{classes, clocks, shape};
 
@@ -75,20 +77,26 @@ pub struct ReadTable<const N: usize> {
     /// For each number a [`Layout`], and one more vector: for each kind, where the next packet's context begins in `entries`.
     words: [u32; (1 << u16::BITS) + (2 << u8::BITS)],
     /// By context and the stream's next bits.
-    entries: [Entry; (1 << u16::BITS) + (1 << LONGEST_WORD)],
-    /// For symbols that come by their numbers. Their words count as empty.
+    entries: [Entry; 1 << u16::BITS],
+    /// For symbols that come by their numbers. The number counts as the word.
     numbered: [Entry; NUMBERS],
 }
 
 /// Where a layout begins in its table.
-#[derive(Clone, Copy, PartialEq, Eq, Zeroable)]
-pub struct LayoutPlace(u16);
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct LayoutPlace(usize);
 
 impl LayoutPlace {
     #[inline(always)]
     fn of_number<const N: usize>(number: usize) -> LayoutPlace {
         const { assert!(NUMBERS * (VECTORS + 1) * N <= 1 << u16::BITS) };
-        LayoutPlace((number * (VECTORS + 1) * N) as u16)
+        LayoutPlace(number * (VECTORS + 1) * N)
+    }
+
+    /// The same, but the compiler knows that it has 16 bits.
+    #[inline(always)]
+    pub fn bounded(self) -> LayoutPlace {
+        LayoutPlace(usize::from(self.0 as u16))
     }
 
     #[inline(always)]
@@ -105,8 +113,8 @@ impl LayoutPlace {
 #[derive(Clone, Copy, Zeroable)]
 #[repr(C)]
 struct Entry {
-    layout: LayoutPlace,
-    /// Of the word and the raw bits, or zero if a number follows the word.
+    layout: u16,
+    /// Of the word and the raw bits, or zero if the symbol is wide or a number follows the word.
     len: u8,
     /// The word's length, and in the two highest bits the kind of shape.
     word_len_and_kind: u8,
@@ -114,82 +122,114 @@ struct Entry {
 
 impl Entry {
     const KIND_SHIFT: u32 = 6;
+
+    /// Its symbol, if so many bits come `before` its word.
+    #[inline(always)]
+    fn symbol(&self, before: usize) -> Symbol {
+        let (len, word_len) = (usize::from(self.len), usize::from(self.word_len_and_kind));
+        Symbol {
+            layout: LayoutPlace(self.layout.into()),
+            kind: word_len >> Entry::KIND_SHIFT,
+            word_len: before + word_len,
+            len: if len == 0 { 0 } else { before + len },
+        }
+    }
 }
 
-/// A listed symbol in a stream.
+/// A symbol in a stream.
 pub struct Symbol {
     pub layout: LayoutPlace,
     pub kind: usize,
-    /// It begins with the raw bits.
-    pub raw: u32,
-    /// Of all its bits.
-    pub len: u32,
+    /// The bits that precede its raw bits. Only its lowest six bits count.
+    word_len: usize,
+    /// Of all its bits, or zero if it is wide or not listed.
+    pub len: usize,
+}
+
+impl Symbol {
+    /// What follows the word with which `bits` begin.
+    #[inline(always)]
+    pub fn raw(&self, bits: u64) -> u32 {
+        bits.wrapping_shr(self.word_len as u32) as u32
+    }
+
+    #[inline(always)]
+    pub fn word_len(&self) -> u32 {
+        self.word_len as u32 % (1 << Entry::KIND_SHIFT)
+    }
 }
 
 impl<const N: usize> ReadTable<N> {
-    /// That of the word with which `bits` begin, in the context that follows from the `previous` symbol and a `kind` of shape.
+    /// The word with which `bits` begin, in the context that follows from the `previous` symbol and a `kind` of shape.
     #[inline(always)]
-    fn entry(&self, previous: LayoutPlace, kind: usize, bits: u64) -> &Entry {
-        let context = self.words[(usize::from(previous.0) | (kind % shape::KINDS)) + VECTORS * N] as u16;
-        &self.entries[usize::from(context) | low_bits(bits, LONGEST_WORD) as usize]
+    fn word(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Symbol {
+        let context = self.words[(previous.0 | kind) + VECTORS * N] as u16;
+        self.entries[usize::from(context) | low_bits(bits, longest_word(N)) as usize].symbol(0)
     }
 
-    /// The symbol with which `bits` begin. If it is not listed, the error is how many bits precede it.
+    /// The symbol with which `bits` begin, in the context that follows from the `previous` one and a `kind` of shape.
     #[inline(always)]
-    pub fn symbol(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Result<Symbol, u32> {
-        let entry = self.entry(previous, kind, bits);
-        let (len, word) = (u32::from(entry.len), u32::from(entry.word_len_and_kind));
-        if len != 0 {
-            return Ok(Symbol {
-                layout: entry.layout,
-                len,
-                raw: bits.wrapping_shr(word) as u32,
-                kind: word as usize >> Entry::KIND_SHIFT,
-            });
+    pub fn symbol(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Symbol {
+        self.follow_number(self.word(previous, kind, bits), bits)
+    }
+
+    /// As [`symbol`](Self::symbol), unless that is wide or not listed.
+    #[inline(always)]
+    pub fn narrow_symbol(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Option<Symbol> {
+        let word = self.word(previous, kind, bits);
+        if word.len != 0 {
+            return Some(word);
         }
         std::hint::cold_path();
-        let (entry, len) = (&self.numbered[bits.wrapping_shr(word) as usize % NUMBERS], word + NUMBER_BITS);
-        if entry.layout == LayoutPlace::unlisted::<N>() {
-            return Err(len);
+        Some(self.follow_number(word, bits)).filter(|symbol| symbol.len != 0)
+    }
+
+    #[inline(always)]
+    fn follow_number(&self, word: Symbol, bits: u64) -> Symbol {
+        if word.layout != LayoutPlace::unlisted::<N>() {
+            return word;
         }
-        let kind = usize::from(entry.word_len_and_kind) >> Entry::KIND_SHIFT;
-        Ok(Symbol {
-            layout: entry.layout,
-            len: len + u32::from(entry.len),
-            raw: bits.wrapping_shr(len) as u32,
-            kind,
-        })
+        self.numbered[word.raw(bits) as usize % NUMBERS].symbol(word.word_len)
     }
 
     #[inline(always)]
     pub fn layout(&self, place: LayoutPlace) -> &Layout<N> {
-        self.words[usize::from(place.0)..][..VECTORS * N].as_chunks().0.try_into().expect("they are so many")
+        self.words[place.0..][..VECTORS * N].as_chunks().0.try_into().expect("they are so many")
     }
 
     fn fill(&mut self, model: &Model, fields: &[Field; N], layout: fn(&[Class; N]) -> Layout<N>) {
-        let escape = Entry { layout: LayoutPlace::unlisted::<N>(), len: 0, word_len_and_kind: 0 };
+        let len_of = |number: usize, word_len: u32| {
+            let raw_bits = model.symbols.get(number).map(|&symbol| raw_bits(fields, symbol));
+            raw_bits.filter(|&bits| bits < WIDE_BITS).map_or(0, |bits| (word_len + bits) as u8)
+        };
+        let escape = Entry {
+            layout: LayoutPlace::unlisted::<N>().0 as u16,
+            len: 0,
+            word_len_and_kind: NUMBER_BITS as u8,
+        };
         self.numbered.fill(escape);
         for (number, words) in self.words.chunks_mut((VECTORS + 1) * N).enumerate().take(NUMBERS) {
             let (vectors, contexts) = words.split_at_mut(VECTORS * N);
             contexts
                 .iter_mut()
                 .zip(model.next[number])
-                .for_each(|(start, context)| *start = u32::from(context) << LONGEST_WORD);
+                .for_each(|(start, context)| *start = u32::from(context) << longest_word(N));
             if let Some(&symbol) = model.symbols.get(number) {
                 vectors.copy_from_slice(layout(&classes(fields, symbol)).as_flattened());
-                let (len, kind) = (raw_bits(fields, symbol) as u8, shape::kind(symbol) as u8);
+                let (len, kind) = (len_of(number, NUMBER_BITS), shape::kind(symbol) as u8);
                 self.numbered[number] = Entry {
-                    layout: LayoutPlace::of_number::<N>(number),
+                    layout: LayoutPlace::of_number::<N>(number).0 as u16,
                     len,
-                    word_len_and_kind: kind << Entry::KIND_SHIFT,
+                    word_len_and_kind: kind << Entry::KIND_SHIFT | NUMBER_BITS as u8,
                 };
             }
         }
-        for (code, entries) in model.codes.iter().zip(self.entries.chunks_mut(1 << LONGEST_WORD)) {
+        for (code, entries) in model.codes.iter().zip(self.entries.chunks_mut(1 << longest_word(N))) {
             for &Word { number, bits, len } in code {
-                let mut entry = self.numbered[number];
-                entry.word_len_and_kind |= len as u8;
-                entry.len = if number == UNLISTED { 0 } else { entry.len + len as u8 };
+                let Entry { layout, word_len_and_kind, .. } = self.numbered[number];
+                let word_len_and_kind =
+                    word_len_and_kind >> Entry::KIND_SHIFT << Entry::KIND_SHIFT | len as u8;
+                let entry = Entry { layout, len: len_of(number, len), word_len_and_kind };
                 entries[bits as usize..].iter_mut().step_by(1 << len).for_each(|own| *own = entry);
             }
         }

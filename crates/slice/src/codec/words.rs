@@ -42,12 +42,12 @@ impl Block {
     /// Writes the shapes of a lane's packets after its first. The slot after them is marked as a head.
     #[inline(always)]
     pub fn write_shapes(&self, out: &mut BitWriter, slots: Range<usize>) {
-        self.shapes.write(out, slots, &shape::FIELDS, |slot| unlisted_shape(self, slot));
+        self.shapes.write(out, slots, &shape::FIELDS, |slot| shape_raws(self, slot));
     }
 
     #[inline(always)]
     pub fn write_clocks(&self, out: &mut BitWriter, slots: Range<usize>) {
-        self.clocks.write(out, slots, &clocks::FIELDS, |slot| unlisted_clocks(self, slot));
+        self.clocks.write(out, slots, &clocks::FIELDS, |slot| clocks_raws(self, slot));
     }
 }
 
@@ -69,7 +69,7 @@ impl<const N: usize> Part<N> {
         out: &mut BitWriter,
         slots: Range<usize>,
         fields: &[Field; N],
-        unlisted: impl Fn(usize) -> Unlisted<N>,
+        raws: impl Fn(usize) -> Raws<N>,
     ) {
         let Range { start: mut slot, end } = slots;
         assert!(end < SLOTS);
@@ -87,9 +87,11 @@ impl<const N: usize> Part<N> {
             let (len, total) =
                 (self.words[slot] & word::LEN, self.words[slot] >> word::TOTAL_SHIFT & word::TOTAL);
             out.put((self.words[slot] >> word::BITS_SHIFT).into(), len);
-            if total == word::TOTAL {
+            if total == word::NOT_LISTED {
                 out.put(self.symbols[slot].into(), numbers_bits(fields, N));
-                for (raw, width) in unlisted(slot) {
+            }
+            if total >= word::WIDE {
+                for (raw, width) in raws(slot) {
                     out.put(raw.into(), width);
                 }
             } else {
@@ -100,38 +102,38 @@ impl<const N: usize> Part<N> {
     }
 }
 
-/// Each field's raw bits and their width, for a symbol that is not listed.
-type Unlisted<const N: usize> = [(u32, u32); N];
+/// Each field's raw bits and their width, for a symbol that is wide or not listed.
+type Raws<const N: usize> = [(u32, u32); N];
 
 #[cold]
 #[inline(never)]
-fn unlisted_shape(block: &Block, slot: usize) -> Unlisted<8> {
+fn shape_raws(block: &Block, slot: usize) -> Raws<8> {
     let (own, last, unit) =
         (block.packet(slot).shape, block.packet(slot - 1).shape, block.units[slot].max(1));
     let mut origins: [u32; 8] = std::array::from_fn(|at| last[at] & shape::LASTING[at]);
     origins[shape::END] = last[shape::END].wrapping_add(own[shape::LEN]);
     let scale = |bytes: u32| (bytes as i32 / unit as i32) as u32;
-    unlisted(&shape::FIELDS, block.shapes.symbols[slot], [own, last, origins], scale)
+    raws(&shape::FIELDS, block.shapes.symbols[slot], [own, last, origins], scale)
 }
 
 #[cold]
 #[inline(never)]
-fn unlisted_clocks(block: &Block, slot: usize) -> Unlisted<4> {
+fn clocks_raws(block: &Block, slot: usize) -> Raws<4> {
     let (own, last) = (block.packet(slot).clocks, block.packet(slot - 1).clocks);
     let ticks = ((own[clocks::TIME] - last[clocks::TIME]) * clocks::TICKS_PER_US.0) >> clocks::TICKS_PER_US.1;
-    unlisted(&clocks::FIELDS, block.clocks.symbols[slot], [own, last, [0; _]], |change| {
+    raws(&clocks::FIELDS, block.clocks.symbols[slot], [own, last, [0; _]], |change| {
         change.wrapping_sub(ticks)
     })
 }
 
 /// Classes of changes count from `last`, and classes of values from `origins`.
 #[inline(always)]
-fn unlisted<const N: usize>(
+fn raws<const N: usize>(
     fields: &[Field; N],
     symbol: u32,
     [own, last, origins]: [[u32; N]; 3],
     scale: impl Fn(u32) -> u32,
-) -> Unlisted<N> {
+) -> Raws<N> {
     let classes = classes(fields, symbol);
     std::array::from_fn(|at| {
         let (class, width) = (classes[at], classes[at].width.into());

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use bytemuck::{Zeroable, zeroed_box};
 
 use super::codes::{
-    CONTEXTS, FIRST_SUMMARY, HASH_BITS, Model, NUMBER_BITS, NUMBERS, UNLISTED, hash, raw_bits,
+    CONTEXTS, FIRST_SUMMARY, HASH_BITS, Model, NUMBER_BITS, NUMBERS, UNLISTED, WIDE_BITS, hash, raw_bits,
 };
 use super::fields::Field;
 use super::symbols::{clocks, shape};
@@ -71,9 +71,11 @@ pub fn summary_hash(summary: usize) -> u32 {
 pub mod word {
     /// The length of all that precedes the raw bits.
     pub const LEN: u32 = 0x1f;
-    /// The length with the raw bits, or all ones if the symbol is not listed.
+    /// The length with the raw bits, or else [`WIDE`] or [`NOT_LISTED`].
     pub const TOTAL_SHIFT: u32 = 6;
     pub const TOTAL: u32 = 0x3f;
+    pub const WIDE: u32 = TOTAL - 1;
+    pub const NOT_LISTED: u32 = TOTAL;
     /// The bits that precede the raw bits.
     pub const BITS_SHIFT: u32 = 12;
 }
@@ -119,7 +121,11 @@ impl WriteTable {
         let raw_bits = Vec::from_iter(model.symbols.iter().map(|&symbol| raw_bits(fields, symbol)));
         for (context, code) in model.codes.iter().enumerate() {
             let mut set = |number: usize, bits: u32, len: u32| {
-                let total = raw_bits.get(number).map_or(word::TOTAL, |raw_bits| len + raw_bits);
+                let total = match raw_bits.get(number) {
+                    None => word::NOT_LISTED,
+                    Some(WIDE_BITS..) => word::WIDE,
+                    Some(raw_bits) => len + raw_bits,
+                };
                 self.cells[Listing::of_number(number).cell(Listing::WORDS + context)] =
                     bits << word::BITS_SHIFT | total << word::TOTAL_SHIFT | len;
             };
