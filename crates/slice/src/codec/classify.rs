@@ -213,9 +213,11 @@ impl Block {
         let (part, unfit) = (&self.clocks, Vector::splat(simd, UNFIT));
         // The exponent and the first bit of a float's fraction count half octaves. That of 2.0 is 256.
         let pause = part.change(simd, TIME, slot) & Row::TIME;
-        let symbols = (float(pause + 2).bitcast::<Vector<S>>() >> 22) - 256;
+        let halves = (float(pause + 2).bitcast::<Vector<S>>() >> 22) - 256;
+        let symbols = halves.min((halves >> 1) + HALVED_OCTAVES);
+        let widths = (halves >> 1) + ((Vector::splat(simd, 2 * HALVED_OCTAVES - 1) - halves) >> 31);
         // A float rounds the very longest pause, but within its class.
-        let mut coded = Coded { symbols, raws: low_bits(pause + 2, symbols >> 1), widths: symbols >> 1 };
+        let mut coded = Coded { symbols, raws: low_bits(pause + 2, widths), widths };
         macro_rules! add {
             ($field:ident, $numbers:expr) => {
                 coded.add::<{ FIELDS[$field].len() }>(

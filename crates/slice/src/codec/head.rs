@@ -51,12 +51,12 @@ const HEADER: Record<9> = Record::new([
         value(0, 8),
     ],
     // TTL, window and IP ID.
-    &[value(33, 5), value(0, 8)],
+    &[value(33, 5), value(97, 5), value(224, 5), value(0, 8)],
     &[value(64_240, 0), value(65_535, 0), value(0, 14), value(0, 16)],
     &[ZERO, value(0, 16)],
-    // MSS and unit.
+    // The MSS, and the unit as `rotate` leaves it. That is expected to be the previous lane's, or else the commonest.
     &[ZERO, value(1460, 0), value(LEAST_USUAL_UNIT as i32, 8), value(0, 16)],
-    &[ZERO, value(1448, 0), value(LEAST_USUAL_UNIT as i32, 8), value(0, 16)],
+    &[ZERO, SAME, value(LEAST_USUAL_UNIT as i32 / 4 + 1, 6), value(0, 16)],
     // The length, in which the unit changes places with `FULL`.
     &[ZERO, value(FULL as i32, 0), value(0, 11), value(0, 32)],
 ]);
@@ -110,10 +110,10 @@ impl Head {
             window & 0xffff,
             ip_id,
             control >> MSS_SHIFT,
-            self.unit,
+            rotate(self.unit),
             swap_unit(len, self.unit),
         ];
-        HEADER.write(out, header, [0; _]);
+        HEADER.write(out, header, [expected_unit(previous); _]);
         match previous {
             None => NUMBERS.write(out, [(self.rest > 0).into(), seq, ack, ts_val, ts_ecr], [0; _]),
             Some(previous) => ANSWERS.write(out, numbers, previous.answers(self.sender)),
@@ -128,7 +128,9 @@ impl Head {
 
     #[inline(always)]
     pub fn read(bits: &mut BitReader, previous: Option<&Head>, piece_time: u32) -> Head {
-        let [sender, is_rare, flags, ttl, window, ip_id, mss, unit, len] = HEADER.read(bits, [0; _]);
+        let [sender, is_rare, flags, ttl, window, ip_id, mss, unit, len] =
+            HEADER.read(bits, [expected_unit(previous); _]);
+        let unit = u32::from((unit as u16).rotate_left(2));
         let (sender, len) = (if sender == 0 { Side::Low } else { Side::High }, swap_unit(len, unit));
         let (has_place, [seq, ack, ts_val, ts_ecr]) = match previous {
             None => {
@@ -148,6 +150,17 @@ impl Head {
 #[inline(always)]
 fn expected_marks(ts_val: u32) -> u32 {
     mark(Marks::TIMESTAMPS) * u32::from(ts_val != 0)
+}
+
+/// Most units are multiples of four.
+#[inline(always)]
+fn rotate(unit: u32) -> u32 {
+    (unit as u16).rotate_right(2).into()
+}
+
+#[inline(always)]
+fn expected_unit(previous: Option<&Head>) -> u32 {
+    rotate(previous.map_or(1448, |head| head.unit))
 }
 
 #[inline(always)]

@@ -62,7 +62,7 @@ pub mod shape {
         &[ZERO, value(1, 0), change(2, 0).scaled(), near(3).scaled(), near(8).scaled(), near(13), near(18), change(0, 32)],
         &[
             SAME, change(1, 0).scaled(), change(2, 0).scaled(), change(1, 0), change(3, 5).scaled(), change(2, 9),
-            change(514, 10), change(1538, 11), change(0, 17), change(0, 32),
+            change(514, 10), change(1538, 10), change(2562, 9), change(0, 17), change(0, 32),
         ],
         &[SAME, change(-3, 3), near(6), near(10), value(0, 16), value(0, 32)],
         &[SAME, change(1, 0), change(2, 3), change(0, 16)],
@@ -105,13 +105,14 @@ pub mod clocks {
     /// So that no tie wraps before a reader has seen it grow too large.
     pub const TIE_BITS: u8 = 30;
 
-    /// Two classes for each octave of the pause plus two.
-    const PAUSES: [Class; 47] = {
-        let (mut classes, mut number) = ([SAME; 47], 0);
-        while number < classes.len() {
-            let width = number as u8 / 2;
-            classes[number] = change(((2 + number as i32 % 2) << width) - 2, width);
-            number += 1;
+    /// The pause plus two has two classes for each of its first octaves, and then one for each.
+    pub const HALVED_OCTAVES: u32 = 11;
+    const PAUSES: [Class; 35] = {
+        let (mut classes, mut number, mut base) = ([SAME; 35], 0, 0);
+        while number < classes.len() as u32 {
+            let width = if number < 2 * HALVED_OCTAVES { number / 2 } else { number + 1 - HALVED_OCTAVES };
+            classes[number as usize] = change(base, width as u8);
+            (number, base) = (number + 1, base + (1 << width));
         }
         classes
     };
@@ -122,8 +123,8 @@ pub mod clocks {
         &PAUSES,
         &[SAME, SAME.scaled(), change(1, 0).scaled(), change(-3, 3).scaled(), near(12).scaled(), change(0, 32)],
         &[
-            SAME, change(1, 0), change(0, 1).scaled(), change(2, 2), near(4).scaled(), change(6, 6), near(9).scaled(),
-            change(0, 16), change(0, 32),
+            SAME, change(1, 0), change(0, 1).scaled(), change(2, 2), near(4).scaled(), near(6).scaled(),
+            change(6, 6), near(8).scaled(), change(70, 9), change(0, 16), change(0, 32),
         ],
         &[ZERO, change(1, 0), value(1, 1), change(2, 1), value(0, TIE_BITS), change(1, TIE_BITS)],
     ];

@@ -26,11 +26,19 @@ impl Block {
         assert!(end < SLOTS - WIDTH);
         let (mut shape_contexts, mut clocks_contexts) = (Contexts::default(), Contexts::default());
         for slot in FIRST_SLOT..end {
-            let shape = tables.shapes.find(self.shapes.symbols[slot], self.shapes.hashes[slot]);
-            self.shapes.words[slot] = tables.shapes.word(shape, shape_contexts, Kind::default());
-            let clocks = tables.clocks.find(self.clocks.symbols[slot], self.clocks.hashes[slot]);
-            self.clocks.words[slot] = tables.clocks.word(clocks, clocks_contexts, tables.shapes.kind(shape));
-            (shape_contexts, clocks_contexts) = (tables.shapes.next(shape), tables.clocks.next(clocks));
+            let Block { shapes, clocks, .. } = self;
+            (shapes.words[slot], shape_contexts) = tables.shapes.look_up(
+                shapes.symbols[slot],
+                shapes.hashes[slot],
+                shape_contexts,
+                Kind::default(),
+            );
+            (clocks.words[slot], clocks_contexts) = tables.clocks.look_up(
+                clocks.symbols[slot],
+                clocks.hashes[slot],
+                clocks_contexts,
+                shape_contexts.kind(),
+            );
         }
         for slot in (FIRST_SLOT..end).step_by(WIDTH) {
             assert!(slot < SLOTS - WIDTH);

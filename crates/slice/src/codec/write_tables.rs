@@ -1,7 +1,4 @@
 //! The codes, as a writer looks them up.
-//!
-//! Tables are flat and have room for any index of 16 bits, so a look-up needs no multiplication and no check of bounds.
-//! The pages that no index reaches take no memory.
 
 use std::sync::LazyLock;
 
@@ -22,6 +19,9 @@ pub struct WriteTables {
 pub static WRITE_TABLES: LazyLock<Box<WriteTables>> = LazyLock::new(|| {
     let (mut tables, [shapes, clocks]) = (zeroed_box::<WriteTables>(), Model::both());
     tables.shapes.fill(&shapes, &shape::FIELDS);
+    for Listing { symbol, next } in &mut tables.shapes.listings {
+        next.0 |= (u8::BITS * shape::kind(*symbol) as u32) << Contexts::KIND_SHIFT;
+    }
     tables.clocks.fill(&clocks, &clocks::FIELDS);
     tables
 });
@@ -29,35 +29,36 @@ pub static WRITE_TABLES: LazyLock<Box<WriteTables>> = LazyLock::new(|| {
 #[derive(Zeroable)]
 pub struct WriteTable {
     /// By [`hash`], and by [`summary_hash`].
-    listings: [Listing; 1 << u16::BITS],
-    /// Each listing has a row of these: see the constants of [`Listing`].
-    cells: [u32; (1 << u16::BITS) + (2 << u8::BITS)],
+    numbers: [u16; 2 << HASH_BITS],
+    /// By number. The commonest symbols have the lowest, so they share cache lines.
+    listings: [Listing; NUMBERS],
+    /// By context and number: see [`mod@word`].
+    words: [u32; CONTEXTS * CONTEXT_ROOM],
 }
 
-/// Where the row of a symbol's number begins.
-#[derive(Clone, Copy, Zeroable)]
-pub struct Listing(u16);
+/// Five spare cache lines keep the contexts' commonest words in different sets.
+const CONTEXT_ROOM: usize = NUMBERS + 80;
 
-impl Listing {
-    const SYMBOL: usize = 0;
-    /// The next packet's context for each kind.
-    const NEXT: usize = 1;
-    const KIND: usize = 2;
-    /// For each context, the symbol's [`word`].
-    const WORDS: usize = 3;
-    const CELLS: usize = Listing::WORDS + CONTEXTS;
+#[derive(Zeroable)]
+struct Listing {
+    symbol: u32,
+    next: Contexts,
+}
 
-    pub const UNLISTED: Listing = Listing::of_number(UNLISTED);
+/// The next packet's context: a byte for each kind of shape. A shape needs only the first, and has its [`Kind`] in the last.
+#[derive(Clone, Copy, Default, Zeroable)]
+pub struct Contexts(u32);
+
+/// A kind of shape, as the place of its byte in the clocks' [`Contexts`].
+#[derive(Clone, Copy, Default)]
+pub struct Kind(u32);
+
+impl Contexts {
+    const KIND_SHIFT: u32 = 24;
 
     #[inline(always)]
-    const fn of_number(number: usize) -> Listing {
-        const { assert!(NUMBERS * Listing::CELLS <= 1 << u16::BITS) };
-        Listing((number * Listing::CELLS) as u16)
-    }
-
-    #[inline(always)]
-    fn cell(self, at: usize) -> usize {
-        usize::from(self.0) + at
+    pub fn kind(self) -> Kind {
+        Kind(self.0 >> Contexts::KIND_SHIFT)
     }
 }
 
@@ -81,42 +82,27 @@ pub mod word {
 }
 
 impl WriteTable {
+    /// A symbol's [`mod@word`] in one of these `contexts`, and the contexts after it.
     #[inline(always)]
-    pub fn find(&self, symbol: u32, hash: u32) -> Listing {
-        let listing = self.listings[usize::from(hash as u16)];
-        let is_listed = self.cells[listing.cell(Listing::SYMBOL)] == symbol;
-        std::hint::select_unpredictable(is_listed, listing, Listing::UNLISTED)
-    }
-
-    #[inline(always)]
-    pub fn kind(&self, listing: Listing) -> Kind {
-        Kind(self.cells[listing.cell(Listing::KIND)])
-    }
-
-    #[inline(always)]
-    pub fn next(&self, listing: Listing) -> Contexts {
-        Contexts(self.cells[listing.cell(Listing::NEXT)])
-    }
-
-    /// See [`mod@word`].
-    #[inline(always)]
-    pub fn word(&self, listing: Listing, contexts: Contexts, kind: Kind) -> u32 {
-        let context = contexts.0.wrapping_shr(kind.0) as u8;
-        self.cells[listing.cell(Listing::WORDS) + usize::from(context)]
+    pub fn look_up(&self, symbol: u32, hash: u32, contexts: Contexts, kind: Kind) -> (u32, Contexts) {
+        let mut number = usize::from(self.numbers[hash as usize % self.numbers.len()]) % NUMBERS;
+        if self.listings[number].symbol != symbol {
+            std::hint::cold_path();
+            number = UNLISTED;
+        }
+        let context = contexts.0.wrapping_shr(kind.0) as usize % CONTEXTS;
+        (self.words[context * CONTEXT_ROOM + number], self.listings[number].next)
     }
 
     fn fill<const N: usize>(&mut self, model: &Model, fields: &[Field; N]) {
         for (number, &symbol) in model.symbols.iter().enumerate() {
-            let listing = Listing::of_number(number);
-            self.listings[hash(symbol)] = listing;
-            self.cells[listing.cell(Listing::SYMBOL)] = symbol;
-            self.cells[listing.cell(Listing::KIND)] = u8::BITS * shape::kind(symbol) as u32;
+            (self.numbers[hash(symbol)], self.listings[number].symbol) = (number as u16, symbol);
         }
         for number in FIRST_SUMMARY..NUMBERS {
-            self.listings[summary_hash(number - FIRST_SUMMARY) as usize] = Listing::of_number(number);
+            self.numbers[summary_hash(number - FIRST_SUMMARY) as usize] = number as u16;
         }
-        for (number, &next) in model.next.iter().enumerate() {
-            self.cells[Listing::of_number(number).cell(Listing::NEXT)] = u32::from_le_bytes(next);
+        for (listing, &next) in self.listings.iter_mut().zip(&model.next) {
+            listing.next = Contexts(u32::from_le_bytes(next));
         }
         let raw_bits = Vec::from_iter(model.symbols.iter().map(|&symbol| raw_bits(fields, symbol)));
         for (context, code) in model.codes.iter().enumerate() {
@@ -126,7 +112,7 @@ impl WriteTable {
                     Some(WIDE_BITS..) => word::WIDE,
                     Some(raw_bits) => len + raw_bits,
                 };
-                self.cells[Listing::of_number(number).cell(Listing::WORDS + context)] =
+                self.words[context * CONTEXT_ROOM + number] =
                     bits << word::BITS_SHIFT | total << word::TOTAL_SHIFT | len;
             };
             let escape = code.iter().find(|word| word.number == UNLISTED).expect("each code has that");
@@ -139,11 +125,3 @@ impl WriteTable {
         }
     }
 }
-
-/// A byte for each kind of shape.
-#[derive(Clone, Copy, Default)]
-pub struct Contexts(u32);
-
-/// A kind of shape, as the place of its byte in [`Contexts`].
-#[derive(Clone, Copy, Default)]
-pub struct Kind(u32);
