@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use fearless_simd::Level;
 
-use super::{Column, Columns, NEVER, SLOTS, TapSegment};
+use super::{Column, Columns, FIRST_SLOT, NEVER, SLOTS, TapSegment};
 use crate::{Side, TapId};
 
 /// So many lanes are open, if there are as many.
@@ -20,8 +20,6 @@ const MOST_SEARCHED_LANES: usize = 24;
 pub struct Lane {
     start: u16,
     end: u16,
-    /// The analysis has filled [`Column::Notes`] up to this slot.
-    pub noted: u16,
     pub tap: TapId,
     pub sender: Side,
 }
@@ -31,8 +29,8 @@ const _: () = assert!(2 * SLOTS <= u16::MAX as usize);
 impl Lane {
     #[inline(always)]
     pub fn new(tap: TapId, sender: Side, slots: Range<usize>) -> Lane {
-        debug_assert!(slots.is_empty() || (slots.start >= super::FIRST_SLOT && slots.end < SLOTS));
-        Lane { start: slots.start as u16, end: slots.end as u16, noted: 0, tap, sender }
+        debug_assert!(slots.is_empty() || (slots.start >= FIRST_SLOT && slots.end < SLOTS));
+        Lane { start: slots.start as u16, end: slots.end as u16, tap, sender }
     }
 
     /// The slot of its next packet.
@@ -83,6 +81,7 @@ pub struct KeyLanes<'a> {
     last_time: u32,
     /// Once very many lanes are open, each packet's lane in the low half, from the last packet to the next.
     turns: &'a mut Vec<u64>,
+    unnoted_end: &'a mut usize,
 }
 
 impl<'a> KeyLanes<'a> {
@@ -92,6 +91,7 @@ impl<'a> KeyLanes<'a> {
         lanes: &'a mut [Lane],
         base_us: u64,
         turns: &'a mut Vec<u64>,
+        unnoted_end: &'a mut usize,
     ) -> KeyLanes<'a> {
         let (mut left, mut last_time) = (0, 0);
         for lane in lanes.iter().filter(|lane| !lane.is_empty()) {
@@ -104,10 +104,27 @@ impl<'a> KeyLanes<'a> {
         }
         turns.clear();
         let level = Level::new();
-        let mut key =
-            KeyLanes { columns, base_us, level, lanes, open, horizon, left, next_lane: 0, last_time, turns };
+        let mut key = KeyLanes {
+            columns,
+            base_us,
+            level,
+            lanes,
+            open,
+            horizon,
+            left,
+            next_lane: 0,
+            last_time,
+            turns,
+            unnoted_end,
+        };
         key.find_next_lane();
         key
+    }
+
+    /// The slots of the whole batch whose [`Column::Notes`] have yet to be filled. Only the first call gets them.
+    #[inline(always)]
+    pub fn take_unnoted_slots(&mut self) -> Option<Range<usize>> {
+        Some(FIRST_SLOT..std::mem::take(self.unnoted_end)).filter(|slots| !slots.is_empty())
     }
 
     /// They hold all packets up to [`order_at`](Self::order_at). Some may be empty.

@@ -33,6 +33,8 @@ pub struct SegmentBatch {
     segments: Vec<TapSegment>,
     /// The slots after [`FIRST_SLOT`] that [`push_runs`](Self::push_runs) has used.
     used_slots: usize,
+    /// The end of the last lane, until the analysis has filled [`Column::Notes`].
+    unnoted_end: usize,
     /// Working memory for putting a key's packets in order.
     sort_keys: [Vec<u64>; 2],
 }
@@ -62,7 +64,7 @@ impl SegmentBatch {
 
     /// Empties it, for packets from `base_us` up to 2^32 µs later.
     pub fn clear(&mut self, base_us: u64) {
-        (self.base_us, self.used_slots) = (base_us, 0);
+        (self.base_us, self.used_slots, self.unnoted_end) = (base_us, 0, 0);
         self.keys.clear();
         self.lanes.clear();
         self.segments.clear();
@@ -92,6 +94,7 @@ impl SegmentBatch {
         for lane in &self.lanes[first..] {
             self.columns.set(Column::Order, lane.end(), NEVER);
             packets += lane.len() as u32;
+            self.unnoted_end = self.unnoted_end.max(lane.end());
         }
         let lanes = (self.lanes.len() - first) as u32;
         self.keys.push(BatchKey { key: *key, packets, lanes, first: first as u32 });
@@ -146,6 +149,7 @@ impl SegmentBatch {
                         lanes,
                         self.base_us,
                         &mut self.sort_keys[0],
+                        &mut self.unnoted_end,
                     )),
                 )
             }

@@ -24,7 +24,6 @@ impl HalfConnection {
     #[inline(always)]
     pub fn wake(&self, peer: &HalfConnection, peer_is_bulk: bool) -> Wake {
         let (own, peers) = (self.sample.awaits, peer.sample.awaits);
-        let only_if = |condition: bool, classes: u32| select(condition, classes, 0);
         let may_ack_unseen = peer.has(SeenFlags::POSITION) | self.has(SeenFlags::ANY_SYN);
         let changes_flags = select(
             self.has(SeenFlags::DUPLICATE_ACK),

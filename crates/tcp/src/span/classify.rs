@@ -1,10 +1,14 @@
-//! Compares each packet of a lane with the one before it, sixteen at a time.
+//! Compares each packet of a lane with the one before it.
 
-use crosstap_packet::batch::{Column, Columns, WIDTH, misc, shape};
+use std::hint::select_unpredictable as select;
+use std::ops::Range;
+
+use crosstap_packet::batch::{Column, Columns, SLOTS, WIDTH, misc, shape};
 use crosstap_packet::{Flags, Marks, Side, set_bits};
 use fearless_simd::prelude::*;
-use fearless_simd::{mask32x16, u32x16};
+use fearless_simd::{Level, dispatch};
 
+use self::class::only_if;
 use super::{Part, Span, before_first};
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{MAX_JUMP, SeqNumber, ShortTime, Timestamp};
@@ -46,6 +50,11 @@ pub mod class {
     /// It acknowledges more.
     pub const ACK_PAST: u32 = 1 << 31;
 
+    #[inline(always)]
+    pub fn only_if(condition: bool, classes: u32) -> u32 {
+        std::hint::select_unpredictable(condition, classes, 0)
+    }
+
     const _: () = assert!(ECHOABLE < DUPLICATE_PLAIN && ECHOABLE < DUPLICATE_SACK && DUPLICATE < ECHO_PAST);
 }
 
@@ -60,115 +69,132 @@ pub struct Before {
     pub ttl: u8,
 }
 
+/// The columns that a packet is compared with the next in.
+#[derive(Clone, Copy)]
+struct Compared {
+    end: u32,
+    ack: u32,
+    ts_val: u32,
+    shape: u32,
+    misc: u32,
+}
+
+impl Compared {
+    #[inline(always)]
+    fn at(columns: &Columns, slot: usize) -> Compared {
+        let get = |column| columns.column(column)[slot];
+        Compared {
+            end: get(Column::End),
+            ack: get(Column::Ack),
+            ts_val: get(Column::TsVal),
+            shape: get(Column::Shape),
+            misc: get(Column::Misc),
+        }
+    }
+
+    #[inline(always)]
+    fn of(before: &Before) -> Compared {
+        Compared {
+            end: before.next.0,
+            ack: before.ack.0,
+            ts_val: before.ts_val.map_or(0, |ts_val| ts_val.0),
+            shape: u32::from(before.ttl) << shape::TTL_SHIFT,
+            misc: u32::from(before.fingerprint.ip_id)
+                | only_if(before.ts_val.is_some(), marks(Marks::TIMESTAMPS)),
+        }
+    }
+}
+
+/// Classifies all of a batch's `slots`, whatever lanes they are in. The compiler makes a vector loop of it.
+#[inline(never)]
+pub(super) fn classify_all(level: Level, columns: &mut Columns, slots: Range<usize>) {
+    dispatch!(level, _ => for slot in slots.start.max(1)..slots.end.min(SLOTS) {
+        let classes = classify(columns, slot, Compared::at(columns, slot - 1));
+        columns.all_mut()[Column::Notes as usize][slot] = classes;
+    });
+}
+
+/// It has no branch, so that it can be done for many packets at once.
+#[inline(always)]
+fn classify(columns: &Columns, slot: usize, earlier: Compared) -> u32 {
+    let Compared { end, ack, ts_val, shape, misc } = Compared::at(columns, slot);
+    let (len, acked, crossed) =
+        (columns.column(Column::Len)[slot], ack.wrapping_sub(earlier.ack), end ^ earlier.end);
+    // A number that falls has a difference with high bits.
+    let moved = crossed
+        | (acked | (ack ^ earlier.ack))
+        | (ts_val.wrapping_sub(earlier.ts_val) | (ts_val ^ earlier.ts_val))
+        | (shape ^ earlier.shape);
+    let wrong = (end.wrapping_sub(len) ^ earlier.end)
+        | (moved & !(REACH - 1))
+        | (len >> SWEEP_BITS)
+        | ((shape ^ flags(Flags::ACK)) & flags(Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK))
+        | (misc & marks(Marks::DSACK | Marks::RESTAMPED))
+        | ((misc ^ earlier.misc) & marks(Marks::TIMESTAMPS));
+    let (id_step, has) = (misc.wrapping_sub(earlier.misc) & misc::IP_ID, |any| misc & marks(any) != 0);
+
+    let advance = class::ACK_PAST
+        | select(has(Marks::SACK), class::ADVANCE_SACK, class::ADVANCE_PLAIN)
+        | only_if(has(Marks::TIMESTAMPS) & (len == 0), class::ECHOABLE);
+    let duplicate =
+        select(has(Marks::SACK | Marks::OPTIONS_CUT), class::DUPLICATE_SACK, class::DUPLICATE_PLAIN)
+            | only_if(id_step == 0, class::MAY_BE_COPY);
+    select(acked != 0, advance, only_if(len == 0, duplicate))
+        | only_if((wrong != 0) | (shape & shape::WINDOW == 0), class::UNUSUAL)
+        | only_if((id_step > 1) | (len > MAX_UNMERGED_BYTES), class::SKIPS_IDS)
+        | only_if(crossed >> SWEEP_BITS != 0, class::SWEEPS)
+        | only_if(len != 0, class::DATA | class::DATA_PAST)
+        | only_if(has(Marks::TIMESTAMPS), class::ECHO_PAST)
+}
+
 impl<S: Simd> Span<'_, S> {
     /// Writes the state into the slot before `start` as if it were a packet, so that a first packet is no special case.
     #[inline(always)]
     pub(super) fn write_before(&mut self, start: usize, before: &Before) {
-        let stamped = u32::from(before.ts_val.is_some()) * marks(Marks::TIMESTAMPS);
-        self.columns.set(Column::End, start - 1, before.next.0);
-        self.columns.set(Column::Ack, start - 1, before.ack.0);
-        self.columns.set(Column::TsVal, start - 1, before.ts_val.map_or(0, |ts_val| ts_val.0));
+        let Compared { end, ack, ts_val, misc, .. } = Compared::of(before);
+        self.columns.set(Column::End, start - 1, end);
+        self.columns.set(Column::Ack, start - 1, ack);
+        self.columns.set(Column::TsVal, start - 1, ts_val);
+        self.columns.set(Column::Misc, start - 1, misc);
         self.columns.set(Column::Time, start - 1, before.time_us - ShortTime::of(self.base_us));
-        self.columns.set(Column::Shape, start - 1, u32::from(before.ttl) << shape::TTL_SHIFT);
-        self.columns.set(Column::Misc, start - 1, u32::from(before.fingerprint.ip_id) | stamped);
     }
 
     /// Extends `part` up to the span's end, or to its first packet that has one of `stops`, and ends the span there.
     #[inline(always)]
     pub fn extend(&mut self, part: &mut Part, before: &Before, stops: u32) {
-        self.write_before(part.start, before);
-        let Some(lane) = self.lanes.get(part.lane) else { return };
-        // An earlier span may have classified more than it took. But the first packet now follows the state.
-        let (mut slot, mut noted, furthest) =
-            (part.start, usize::from(lane.noted), part.start + self.longest);
+        let (first, furthest) = (part.start % SLOTS, part.start + self.longest);
+        let classes = classify(self.columns, first, Compared::of(before));
+        self.columns.set(Column::Notes, first, classes);
+        self.write_before(first, before);
+        let is_copy =
+            classes & class::MAY_BE_COPY != 0 && Fingerprint::of(&self.segment(first)) == before.fingerprint;
+        if is_copy | (classes & stops != 0) | (self.order(first) >= self.limit) {
+            return self.end_before(first);
+        }
+        let mut slot = first + 1;
         loop {
-            let classes = if slot == part.start || slot + WIDTH > noted {
-                noted = noted.max(slot + WIDTH);
-                self.classify(slot)
-            } else {
-                self.load(Column::Notes, slot)
-            };
+            let classes = self.load(Column::Notes, slot);
             let found = (classes & stops).simd_ne(0) | self.load(Column::Order, slot).simd_ge(self.limit);
             let mut count = before_first(found.to_bitmask());
             let doubted = (classes & class::MAY_BE_COPY).simd_ne(0).to_bitmask() & ((1 << count) - 1);
             if doubted != 0 {
-                let latest = (slot == part.start).then_some(before.fingerprint);
-                count = find_copy(self.columns, slot, doubted, latest).unwrap_or(count);
+                count = find_copy(self.columns, slot, doubted).unwrap_or(count);
             }
-            slot += count;
             if count < WIDTH || slot >= furthest {
-                break;
+                part.end = furthest.min(slot + count);
+                return self.end_before(part.end);
             }
+            slot += WIDTH;
         }
-        self.lanes[part.lane].noted = noted as u16;
-        part.end = slot.min(furthest);
-        self.end_before(part.end);
-    }
-
-    /// A slot's classes depend only on it and the slot before, so those that it writes beyond the lane are true too.
-    #[inline(always)]
-    fn classify(&mut self, slot: usize) -> u32x16<S> {
-        let [end, earlier_end] = self.with_earlier(Column::End, slot);
-        let [ack, earlier_ack] = self.with_earlier(Column::Ack, slot);
-        let [ts_val, earlier_ts_val] = self.with_earlier(Column::TsVal, slot);
-        let [shape, earlier_shape] = self.with_earlier(Column::Shape, slot);
-        let [misc, earlier_misc] = self.with_earlier(Column::Misc, slot);
-        let (len, acked, crossed) = (self.load(Column::Len, slot), ack - earlier_ack, end ^ earlier_end);
-
-        // A number that falls has a difference with high bits.
-        let moved = crossed
-            | (acked | (ack ^ earlier_ack))
-            | ((ts_val - earlier_ts_val) | (ts_val ^ earlier_ts_val))
-            | (shape ^ earlier_shape);
-        let wrong = ((end - len) ^ earlier_end)
-            | (moved & !(REACH - 1))
-            | (len & u32::MAX << SWEEP_BITS)
-            | ((shape ^ flags(Flags::ACK)) & flags(Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK))
-            | (misc & marks(Marks::DSACK | Marks::RESTAMPED))
-            | ((misc ^ earlier_misc) & marks(Marks::TIMESTAMPS));
-        let id_step = (misc - earlier_misc) & misc::IP_ID;
-        let (has_data, advances) = (len.simd_ne(0), acked.simd_ne(0));
-        let is_stamped = (misc & marks(Marks::TIMESTAMPS)).simd_ne(0);
-        let has_sack = (misc & marks(Marks::SACK)).simd_ne(0);
-        let may_sack = (misc & marks(Marks::SACK | Marks::OPTIONS_CUT)).simd_ne(0);
-
-        let advance = self.either(has_sack, class::ADVANCE_SACK, class::ADVANCE_PLAIN)
-            | self.either(is_stamped & !has_data, class::ACK_PAST | class::ECHOABLE, class::ACK_PAST);
-        let duplicate = self.either(may_sack, class::DUPLICATE_SACK, class::DUPLICATE_PLAIN)
-            | self.either(id_step.simd_eq(0), class::MAY_BE_COPY, 0);
-        let classes = advances.select(advance, has_data.select(u32x16::splat(self.simd, 0), duplicate))
-            | self.either(wrong.simd_ne(0) | (shape & shape::WINDOW).simd_eq(0), class::UNUSUAL, 0)
-            | self.either(id_step.simd_gt(1) | len.simd_gt(MAX_UNMERGED_BYTES), class::SKIPS_IDS, 0)
-            | self.either((crossed & u32::MAX << SWEEP_BITS).simd_ne(0), class::SWEEPS, 0)
-            | self.either(has_data, class::DATA | class::DATA_PAST, 0)
-            | self.either(is_stamped, class::ECHO_PAST, 0);
-        self.columns.store(Column::Notes, slot, classes);
-        classes
-    }
-
-    /// The values from `slot` on, and those of the packets before them.
-    #[inline(always)]
-    fn with_earlier(&self, column: Column, slot: usize) -> [u32x16<S>; 2] {
-        [self.load(column, slot), self.load(column, slot - 1)]
-    }
-
-    #[inline(always)]
-    fn either(&self, condition: mask32x16<S>, if_true: u32, if_false: u32) -> u32x16<S> {
-        condition.select(u32x16::splat(self.simd, if_true), u32x16::splat(self.simd, if_false))
     }
 }
 
 /// Finds the first of a vector's `doubted` packets that has the fingerprint of the one before it, and clears the doubt
-/// of those that it passes. `latest` stands for the packet before a span's first.
+/// of those that it passes.
 #[inline(never)]
-fn find_copy(
-    columns: &mut Columns,
-    first: usize,
-    doubted: u64,
-    latest: Option<Fingerprint>,
-) -> Option<usize> {
+fn find_copy(columns: &mut Columns, first: usize, doubted: u64) -> Option<usize> {
     let fingerprint = |columns: &Columns, slot| Fingerprint::of(&columns.segment(slot, Side::Low, 0));
-    let mut known = latest.map(|latest| (first - 1, latest));
+    let mut known = None;
     set_bits(doubted).find(|&at| {
         let (slot, own) = (first + at, fingerprint(columns, first + at));
         let earlier = match known.replace((slot, own)) {
