@@ -28,6 +28,25 @@ pub trait Packets {
         next
     }
 
+    #[inline(always)]
+    fn next_is(&mut self, test: impl FnOnce(&Segment) -> bool) -> bool {
+        self.peek(test) == Some(true)
+    }
+
+    /// Shows `read` the next packet, and keeps it.
+    #[inline(always)]
+    fn peek<T>(&mut self, read: impl FnOnce(&Segment) -> T) -> Option<T> {
+        let mut result = None;
+        self.offer(
+            #[inline(always)]
+            |_, segment| {
+                result = Some(read(segment));
+                false
+            },
+        );
+        result
+    }
+
     /// Offers the packets within `bound` until one is refused. Returns how many were taken.
     #[inline(always)]
     fn offer_each(&mut self, bound: Bound, mut take: impl FnMut(TapId, &Segment) -> bool) -> usize {

@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, Segment, TapId};
 
-use super::{Connection, FullState, SeenFlags, State};
+use super::{Connection, FullState, SeenFlags, State, is_ordinary};
 use crate::middlebox::Intercepted;
 use crate::{Bound, Packets, Rules};
 
@@ -15,17 +15,18 @@ impl Connection {
     /// Takes `packets` within `bound`, up to the first that has no [`Connection::fit`]. Returns how many it took.
     #[inline]
     pub fn observe(&mut self, packets: &mut impl Packets, bound: Bound, rules: &Rules) -> usize {
-        // A span is tried after so many plain packets in a row. That number doubles while spans turn out short.
+        // A span is tried after so many plain packets in a row. That number grows while spans turn out short.
         let (mut taken, mut plain, mut needed) = (0, 0usize, 0);
         loop {
             if plain >= needed
                 && packets.left() >= SHORTEST_SPAN
                 && let State::Full(full) = &mut self.0
                 && !full.is_shaking_hands()
+                && packets.next_is(|next| is_ordinary(next) && full.is_at_edge(next))
             {
                 let rest = Bound { packets: bound.packets - taken, ..bound };
                 let span = packets.offer_lanes(|lanes| full.observe_span(lanes, rest, rules));
-                needed = if span < SHORTEST_SPAN { (2 * needed).max(1) } else { 1 };
+                needed = if span < SHORTEST_SPAN { 2 * needed + 1 } else { 0 };
                 (taken, plain) = (taken + span, 0);
             }
             let is_taken = taken < bound.packets

@@ -41,12 +41,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         else {
             return;
         };
-        let mut unclaimed = None;
-        packets.offer(|_, next| {
-            unclaimed = Unclaimed::around(next).map(|numbers| (numbers, next.time_us));
-            false
-        });
-        if let Some((numbers, now_us)) = unclaimed
+        if let Some((Some(numbers), now_us)) = packets.peek(|next| (Unclaimed::around(next), next.time_us))
             && let Some(numbers) = self.leave_to(taker, numbers, now_us, period)
             && self.extend(self.slots[taker], &mut numbers.filter(packets), period) >= FEWEST_PACKETS
         {
