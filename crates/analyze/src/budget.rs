@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use bytesize::ByteSize;
+use crosstap_packet::batch::SegmentBatch;
 
 use crate::round::MIN_TAP_BYTES;
 use crate::{Settings, Tap};
@@ -51,7 +52,8 @@ impl Budget {
         let rest = memory_bytes - reader_bytes;
         let held_bytes = (rest / 8 / HELD_COPIES).min(MAX_HELD_BYTES);
         let output_bytes = (rest / 8).min(MAX_OUTPUT_BYTES);
-        let rest = rest - PROGRAM_BYTES.min(rest / 2) - held_bytes * HELD_COPIES - output_bytes;
+        let fixed_bytes = PROGRAM_BYTES + settings.usable_threads() * SegmentBatch::RESERVED_BYTES;
+        let rest = rest - fixed_bytes.min(rest / 2) - held_bytes * HELD_COPIES - output_bytes;
         // The allocator keeps some of what the tables give back.
         Ok(Budget {
             threads: settings.usable_threads(),

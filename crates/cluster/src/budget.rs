@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_packet::batch::SegmentBatch;
 use crosstap_timing::DEFAULT_IDLE_TIMEOUT_US;
 
 use crate::settings::Tuning;
@@ -62,7 +63,12 @@ pub fn usable_bytes(
     if memory_bytes < least_bytes {
         return Err(TooLittleMemory { memory_bytes, least_bytes, shards, taps, workers });
     }
-    Ok(memory_bytes - memory_bytes / FRAGMENTATION_ONE_IN - fixed_bytes)
+    // Only a key with thousands of packets in a step touches all of a worker's batch, so the least budget does without its reserve.
+    let batch_bytes = (workers * SegmentBatch::RESERVED_BYTES) as u64;
+    Ok(memory_bytes
+        - memory_bytes / FRAGMENTATION_ONE_IN
+        - fixed_bytes
+        - batch_bytes.min((memory_bytes - least_bytes) / 2))
 }
 
 /// The most workers, up to `wanted`, that a budget affords. Each has buffers of its own.
@@ -259,6 +265,6 @@ pub(crate) mod tests {
             cluster.layout.step_us = step_us;
             tuning.table_bytes(&cluster, 512, 0) / MIB
         });
-        assert_eq!(table_mib, [108, 121]);
+        assert_eq!(table_mib, [106, 120]);
     }
 }

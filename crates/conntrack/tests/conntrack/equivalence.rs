@@ -4,7 +4,7 @@ use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{Endpoints, in_order};
-use crate::{START_US, model, seeds, traffic};
+use crate::{SECOND, START_US, model, seeds, traffic};
 
 #[test]
 fn any_steps_shards_commits_and_failovers_give_the_models_records() {
@@ -42,5 +42,18 @@ fn long_runs_from_any_number_of_taps_are_merged_in_order() {
             let records = sorted(shard.finish(end_of(&sightings)));
             assert_same(&records, &model::records(&sightings, end_of(&sightings)), (taps, packets));
         }
+    }
+}
+
+#[test]
+fn reused_ports_and_a_key_of_many_batches_give_the_models_records() {
+    for profile in
+        ["nat,pps=10k,packets=60,clock-skew=20ms,duration=4s", "elephant,elephant=1G,pps=100,duration=1s"]
+    {
+        let sightings = traffic::generated(&format!("{profile},taps=4,start={}", START_US / SECOND));
+        let mut shard = Shard::new();
+        shard.analyse(START_US..end_of(&sightings), &sightings);
+        let records = sorted(shard.finish(end_of(&sightings)));
+        assert_same(&records, &model::records(&sightings, end_of(&sightings)), profile);
     }
 }

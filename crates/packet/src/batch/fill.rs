@@ -1,15 +1,13 @@
-//! Fills a batch from whole segments, and orders lanes whose reader cannot.
+//! Fills a batch from whole segments.
 
 use std::hint::select_unpredictable as select;
 
-use super::{Column, Columns, FIRST_SLOT, Lane, SLOTS, SegmentBatch};
+use super::{Column, FIRST_SLOT, Lane, SLOTS, SegmentBatch};
 use crate::{FlowKey, Segment, Side, TapId};
 
-/// A batch is full with so many whole segments.
-const MAX_SEGMENTS: usize = 4_096;
 /// Two senders, each with odd and even TTLs.
 const LANES_OF_TAP: usize = 4;
-/// With more runs or lanes than this, one sort is faster than merging them one after the other.
+/// With more taps than this, one sort is faster than merging them one after the other.
 const MOST_MERGED: usize = 8;
 
 impl SegmentBatch {
@@ -23,7 +21,7 @@ impl SegmentBatch {
         if packets >= Self::FEWEST_IN_LANES {
             return self.push_runs_as_lanes(key, runs);
         }
-        let has_room = self.segments.len() + packets <= MAX_SEGMENTS;
+        let has_room = self.segments.len() + packets <= Self::ENOUGH_SEGMENTS;
         if has_room {
             self.push_segments(
                 key,
@@ -37,6 +35,9 @@ impl SegmentBatch {
     #[inline(never)]
     pub fn push_runs_as_lanes(&mut self, key: &FlowKey, runs: &mut [(TapId, &[Segment])]) -> bool {
         let packets: usize = runs.iter().map(|(_, items)| items.len()).sum();
+        if !self.keys.is_empty() && self.used_slots + packets > Self::ENOUGH_SLOTS {
+            return false;
+        }
         // Each lane takes a spare slot, and has a packet.
         let free = SLOTS - FIRST_SLOT - self.used_slots;
         let room = free.saturating_sub(LANES_OF_TAP * by_tap(runs).count()).max(free / 2);
@@ -69,36 +70,26 @@ impl SegmentBatch {
             }
             let sorted = sort_keys.len();
             for (_, items) in own {
-                sort_keys.extend(items.iter().map(|item| {
+                for item in *items {
                     let slot = usize::from((slots >> shift(item)) as u16);
                     columns.set_segment(slot, order, item, base_us);
+                    if taps > 1 {
+                        // It sorts by time and then by order, and ends in the slot.
+                        let time = item.time_us.wrapping_sub(base_us);
+                        sort_keys.push(time << 32 | u64::from(order) << u16::BITS | slot as u64);
+                    }
                     (slots, order) = (slots + (1 << shift(item)), order + 1);
-                    sort_key(columns, slot)
-                }));
+                }
             }
             if taps <= MOST_MERGED {
                 merge_tail(sort_keys, sorted, spare);
             }
         }
-        if taps > 1 {
-            write_ranks(columns, sort_keys);
+        if taps > MOST_MERGED {
+            sort_keys.sort_unstable();
         }
+        (0..).zip(&*sort_keys).for_each(|(rank, &key)| columns.set(Column::Order, (key as u16).into(), rank));
         self.end_lanes(key, first);
-    }
-
-    /// Gives one key's `lanes` their [`Column::Order`], for a reader whose times, taps and positions do not fit one number.
-    /// Until then that column holds numbers below 2^18 that only order the packets of equal time.
-    pub fn rank(&mut self, lanes: &[Lane]) {
-        let (columns, [sort_keys, spare]) = (&mut *self.columns, &mut self.sort_keys);
-        sort_keys.clear();
-        for lane in lanes {
-            let sorted = sort_keys.len();
-            sort_keys.extend((lane.start()..lane.end()).map(|slot| sort_key(columns, slot)));
-            if lanes.len() <= MOST_MERGED {
-                merge_tail(sort_keys, sorted, spare);
-            }
-        }
-        write_ranks(columns, sort_keys);
     }
 }
 
@@ -108,20 +99,6 @@ fn by_tap<'a, 'b>(runs: &'a [(TapId, &'b [Segment])]) -> impl Iterator<Item = &'
     runs.chunk_by(|(tap, items), (next_tap, next)| {
         tap == next_tap && items.last().zip(next.first()).is_some_and(|(a, b)| a.time_us <= b.time_us)
     })
-}
-
-/// Sorts by time and then by order, and ends in the slot.
-#[inline(always)]
-fn sort_key(columns: &Columns, slot: usize) -> u64 {
-    let [time, order] = [columns.get(Column::Time, slot), columns.get(Column::Order, slot)];
-    u64::from(time) << 32 | u64::from(order << SLOTS.ilog2()) | slot as u64
-}
-
-#[inline(always)]
-fn write_ranks(columns: &mut Columns, sort_keys: &mut [u64]) {
-    // It returns at once if they have been merged.
-    sort_keys.sort_unstable();
-    (0..).zip(&*sort_keys).for_each(|(rank, &key)| columns.set(Column::Order, key as usize % SLOTS, rank));
 }
 
 /// Merges the first `sorted` of `keys` with the others, which ascend too. It has no branch to mispredict.

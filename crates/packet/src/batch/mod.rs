@@ -61,6 +61,12 @@ impl SegmentBatch {
     pub const MAX_KEY_SEGMENTS: usize = 64;
     /// A shorter key is analysed faster as whole segments.
     pub const FEWEST_IN_LANES: usize = 8;
+    /// A reader hands it over once it has so many slots or whole segments, so that it stays in the cache beside the
+    /// tables. Only a single key takes more.
+    pub const ENOUGH_SLOTS: usize = SLOTS / 8;
+    pub const ENOUGH_SEGMENTS: usize = 512;
+    /// What a memory budget sets aside for one.
+    pub const RESERVED_BYTES: usize = Columns::BYTES + (512 << 10);
 
     /// Empties it, for packets from `base_us` up to 2^32 µs later.
     pub fn clear(&mut self, base_us: u64) {

@@ -71,22 +71,6 @@ fn a_key_of_any_length_at_any_taps_comes_out_in_time_order() {
         }
         drain(batch, &mut segments);
         assert!(segments == expected, "{taps} taps with {len} packets each");
+        assert!(taps > 1_000 || batch.memory_bytes() <= SegmentBatch::RESERVED_BYTES);
     }
-}
-
-#[test]
-fn ranking_orders_by_time_and_keeps_the_order_of_ties() {
-    let batch = &mut SegmentBatch::default();
-    let mut lane = |tap, start: usize, packets: [(u64, u32); 2]| {
-        for (slot, (time_us, order)) in (start..).zip(packets) {
-            batch.columns.set_segment(slot, order, &Segment { time_us, ..Segment::default() }, 0);
-        }
-        Lane::new(tap, Side::Low, start..start + 2)
-    };
-    let lanes = [lane(0, 100, [(5, 1), (u32::MAX.into(), 2)]), lane(1, 97, [(5, 0), (6, 3)])];
-    batch.rank(&lanes);
-    batch.push_lanes(&FlowKey::default(), &lanes);
-    let mut segments = Vec::new();
-    drain(batch, &mut segments);
-    assert_eq!(Vec::from_iter(segments.iter().map(|(tap, _)| *tap)), [1, 0, 1, 0]);
 }

@@ -13,9 +13,6 @@ use super::groups::{Groups, Keys};
 use crate::Sorted;
 use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, read_entries, read_lone};
 
-/// A batch is handed over once it has so many slots or whole segments, so that it stays in the cache beside the tables.
-const ENOUGH_SLOTS: usize = SLOTS / 8;
-const ENOUGH_SEGMENTS: usize = 512;
 /// How many pieces ahead their bytes are fetched.
 const PIECES_AHEAD: usize = 6;
 /// Covers the shapes of most pieces. The processor's own prefetcher takes over in a long one.
@@ -185,7 +182,7 @@ impl Filler<'_> {
 
     #[inline(always)]
     fn add_segments(&mut self, pieces: &[Listed], packets: usize) {
-        if self.segments > ENOUGH_SEGMENTS {
+        if self.segments > SegmentBatch::ENOUGH_SEGMENTS {
             self.hand_over();
         }
         self.segments += packets;
@@ -211,7 +208,7 @@ impl Filler<'_> {
     #[inline(always)]
     fn add_key(&mut self, key: &FlowKey, pieces: &[Listed], ahead: &[Listed], packets: usize) {
         let slots = packets + Sorted::LANES * pieces.len();
-        if self.slot + slots > ENOUGH_SLOTS {
+        if self.slot + slots > SegmentBatch::ENOUGH_SLOTS {
             self.hand_over();
         }
         if self.slot + slots > SLOTS {

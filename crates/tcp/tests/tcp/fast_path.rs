@@ -67,7 +67,7 @@ pub fn conversation(rng: &mut StdRng) -> Vec<Sighting> {
 }
 
 /// A handshake, a few segments and a close, which are nearly all milestones.
-fn exchange(rng: &mut StdRng) -> Vec<Sighting> {
+pub fn exchange(rng: &mut StdRng) -> Vec<Sighting> {
     let (mut sent, mut ms, mut next) = (handshake(), 40.0, [1_000, 5_000]);
     sent.truncate(rng.random_range(1..=3));
     let (count, mut is_finished) = (rng.random_range(1..12), [false; 2]);

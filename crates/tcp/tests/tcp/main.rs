@@ -23,4 +23,5 @@ mod taps;
 mod timing;
 mod transfer;
 mod transmissions;
+mod unclaimed;
 mod variations;
