@@ -81,6 +81,28 @@ impl Network {
         self.filter(&format!("add rule ip faults cuts oifname to-{host} tcp dport {PORT} drop"))
     }
 
+    /// Silently drops so many percent of the packets from and to a host.
+    pub fn lose(&self, host: &str, percent: u8) -> anyhow::Result<()> {
+        let rule = |way| {
+            format!("add rule ip faults cuts {way} to-{host} numgen random mod 100 < {percent} drop ; ")
+        };
+        self.filter(&["iifname", "oifname"].map(rule).concat())
+    }
+
+    /// Limits what a host sends, until [`widen`](Self::widen).
+    pub fn narrow(&self, host: &str, kbit_s: u32) -> anyhow::Result<()> {
+        self.shape(host, &format!("add dev wire root tbf rate {kbit_s}kbit burst 4kb latency 400ms"))
+    }
+
+    pub fn widen(&self, host: &str) -> anyhow::Result<()> {
+        self.shape(host, "del dev wire root")
+    }
+
+    fn shape(&self, host: &str, qdisc: &str) -> anyhow::Result<()> {
+        ensure!(matches!(self, Network::Routed { .. }), "loopback cannot be narrowed");
+        run(self.command(host, Path::new("tc")).arg("qdisc").args(qdisc.split(' ')))
+    }
+
     pub fn heal(&self) -> anyhow::Result<()> {
         self.filter("flush chain ip faults cuts")
     }

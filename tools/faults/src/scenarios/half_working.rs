@@ -12,6 +12,8 @@ use crate::rig::Rig;
 /// Longer than a record may take, so that waiting for the fault to end makes records late.
 const FAULT_SECONDS: u64 = 35;
 const END_AT: u64 = FAULT_AT + FAULT_SECONDS;
+const NARROW_KBIT_S: u32 = 300;
+const LOST_PERCENT: u8 = 30;
 
 /// Nobody can call the node, but its own calls work.
 pub fn blocked_port(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
@@ -33,6 +35,26 @@ pub fn cut_from_some(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
     rig.fault(&format!("cut {} ({role:?}) from all nodes but {friend}", node[0]))?;
     heal(rig)?;
     fenced_by_the_end(rig, &node[0]).map(drop)
+}
+
+/// The node's uplink carries its heartbeats, but only a small part of its copies.
+pub fn narrow_uplink(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
+    let node = choose(rig, role)?;
+    rig.network.narrow(&node, NARROW_KBIT_S)?;
+    rig.fault(&format!("narrow the uplink of {node} ({role:?})"))?;
+    rig.at(END_AT);
+    rig.fault("heal")?;
+    rig.network.widen(&node)?;
+    fenced_by_the_end(rig, &node).map(drop)
+}
+
+/// The node's links stall for seconds at a time, each at other times.
+pub fn lossy_link(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
+    let node = choose(rig, role)?;
+    rig.network.lose(&node, LOST_PERCENT)?;
+    rig.fault(&format!("the link of {node} ({role:?}) loses packets"))?;
+    heal(rig)?;
+    fenced_by_the_end(rig, &node).map(drop)
 }
 
 /// The node is never away for long enough to count as silent.
