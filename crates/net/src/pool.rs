@@ -31,14 +31,14 @@ impl Pool {
     /// runs it on a new link too, and returns the first success. So a request may arrive twice.
     ///
     /// TCP backs off during a partition, so an old link can stay silent for seconds after it has healed.
-    /// Cancelling the call closes the links in use.
+    /// Cancelling the call resets the links in use.
     pub async fn call<T, F: Future<Output = io::Result<(T, Halves)>>>(
         &self,
         target: &Target,
         old_link_wait: Duration,
         exchange: impl Fn(Halves) -> F,
     ) -> io::Result<T> {
-        let on_new_link = || Box::pin(async { exchange(self.client.connect(target).await?.split()).await });
+        let on_new_link = || Box::pin(async { exchange(self.connect(target).await?).await });
         let attempts = async {
             let Some(link) = self.idle().get_mut(&target.name).and_then(Vec::pop) else {
                 return on_new_link().await;
@@ -71,6 +71,14 @@ impl Pool {
             links.push(link);
         }
         Ok(answer)
+    }
+
+    /// The link ends with a reset. After a close, the kernel would go on sending a request that was given up. On a
+    /// narrow link those crowd out new ones, and a leader's keep its followers from electing another.
+    async fn connect(&self, target: &Target) -> io::Result<Halves> {
+        let link = self.client.connect(target).await?;
+        link.resetter().and_then(|reset| reset())?;
+        Ok(link.split())
     }
 
     fn idle(&self) -> MutexGuard<'_, HashMap<String, Vec<Halves>>> {
