@@ -125,6 +125,11 @@ impl Commits {
         self.in_flight.front().map_or(0, |commit| commit.age_us(now))
     }
 
+    /// The same for the oldest that is not yet stored.
+    pub fn unstored_us(&self, now: SteadyTime) -> u64 {
+        self.in_flight.iter().find(|commit| commit.stored().is_none()).map_or(0, |commit| commit.age_us(now))
+    }
+
     fn storing_bytes(&self) -> u64 {
         self.in_flight.iter().map(InFlight::storing_bytes).sum()
     }

@@ -10,7 +10,7 @@ use crosstap_timing::{HEARTBEAT_US, RECONNECT_US, RETRY_US, ROUND_TRIP_US, SECON
 pub const HEARD_US: u64 = 2 * HEARTBEAT_US;
 /// A voter may say so for this long after a dead node's last report reached the leader: it may have had one report
 /// more, and both that and its own take time.
-const HEARSAY_US: u64 = HEARD_US + HEARTBEAT_US + ROUND_TRIP_US;
+pub const HEARSAY_US: u64 = HEARD_US + HEARTBEAT_US + ROUND_TRIP_US;
 /// How long a leader that has asked another voter to take over leaves the nodes alone that it does not hear.
 const HAND_OVER_US: u64 = 2 * RETRY_US;
 
@@ -76,7 +76,7 @@ impl Leadership {
     }
 }
 
-/// Whether a voter's `report`, which came `at` that time, shows that it hears all the nodes that the leader does, and
+/// Whether a voter's `report`, which came `at` that time, shows that it hears all the others that the leader does, and
 /// also one that the leader has found `silent` since the time given.
 pub fn hears_more(
     report: &Report,

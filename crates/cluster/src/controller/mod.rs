@@ -20,7 +20,7 @@ use std::ops::Range;
 use capacity::Capacities;
 use hung_shards::HungShards;
 pub use leadership::StepDown;
-use leadership::{HEARD_US, Leadership};
+use leadership::{HEARD_US, HEARSAY_US, Leadership};
 use moves::Moves;
 use node_monitor::{NodeMonitor, Symptoms};
 use placement::Health;
@@ -41,6 +41,7 @@ use crosstap_timing::{
 const STALL_FACTOR: u64 = 4;
 
 pub struct Controller {
+    me: NodeId,
     failure_timeout_us: u64,
     commit_interval_us: u64,
     /// Raft's, which may differ from those that are declared.
@@ -65,8 +66,9 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub fn new(tuning: &Tuning) -> Controller {
+    pub fn new(me: NodeId, tuning: &Tuning) -> Controller {
         Controller {
+            me,
             failure_timeout_us: tuning.failure_timeout_us,
             commit_interval_us: tuning.commit_interval_us,
             voters: Vec::new(),
@@ -169,8 +171,10 @@ impl Controller {
         let mut health = self.assess(cluster, &cut_off, &excuses, now - leading_since, now);
         let silent = self.silent_nodes(cluster, now);
         let defers = self.leadership.defers_to(self.better_leader(cluster, &silent, now), now);
-        // When this node stops getting reports, some are overdue a moment before the voters' are.
-        let is_unproven = |since: SteadyTime| !self.most_voters(|voter| voter.heard_at() > since + HEARD_US);
+        // When this node stops getting reports, some are overdue a moment before the voters' are. And only
+        // a report from so much later can show that a voter still hears the node.
+        let is_unproven =
+            |since: SteadyTime| !self.most_voters(|voter| voter.heard_at() > since + HEARSAY_US);
         for &(node, _) in silent.iter().filter(|&&(_, since)| defers || is_unproven(since)) {
             health[node.index()] = Health::Suspect;
         }
@@ -209,7 +213,10 @@ impl Controller {
         now: SteadyTime,
     ) -> Option<NodeId> {
         let mut heard = self.heard_nodes(now);
-        heard.retain(|node| cluster.members.get(node.index()).is_some_and(|member| member.up));
+        // A leader whose link loses other nodes' reports loses its own too, so the voter need not hear those.
+        heard.retain(|node| {
+            *node != self.me && cluster.members.get(node.index()).is_some_and(|member| member.up)
+        });
         let hears_more = |voter: &NodeId| {
             let report = self.fresh_report(*voter, now);
             report.is_some_and(|report| {
@@ -271,13 +278,22 @@ impl Controller {
         let counts = cluster.shard_counts();
         let owners = cluster.nodes().filter(|&(node, _)| counts[node.index()] > 0);
         let heard = owners.filter(|&(node, _)| self.fresh_report(node, now).is_some());
-        let mut usual_us: Vec<_> = heard.map(|(node, _)| self.nodes[&node].longest_commit_us(now)).collect();
-        usual_us.sort_unstable();
-        // The lower median, so that one of two nodes can stall.
-        let usual_us = usual_us.get(usual_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        // Commits wait for a leader too, so their age means little just after an election.
-        let stall_us =
-            if leading_for_us > 2 * SECOND { STALL_US.max(STALL_FACTOR * usual_us) } else { u64::MAX };
+        let heard: Vec<_> = heard.map(|(node, _)| &self.nodes[&node]).collect();
+        let limit_us = |longest_us: fn(&NodeMonitor, SteadyTime) -> u64| {
+            let mut usual_us: Vec<_> = heard.iter().map(|monitor| longest_us(monitor, now)).collect();
+            usual_us.sort_unstable();
+            // The lower median, so that one of two nodes can stall.
+            let usual_us = usual_us.get(usual_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+            // Whatever has caused an election may have held commits up too.
+            if leading_for_us > 2 * SECOND { STALL_US.max(STALL_FACTOR * usual_us) } else { u64::MAX }
+        };
+        // Copies need no leader. So a slow leader, which slows all commits, excuses no slow copy, not even its own.
+        let (stall_us, store_stall_us) =
+            (limit_us(NodeMonitor::longest_commit_us), limit_us(NodeMonitor::longest_store_us));
+        // What a stored commit took before this term was spent waiting for a leader.
+        let has_stalled = |report: &Report| {
+            report.commit_age_us.min(leading_for_us) > stall_us || report.unstored_us > store_stall_us
+        };
 
         let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
         // Nodes that go by the clock commit up to an interval apart.
@@ -311,12 +327,8 @@ impl Controller {
                 out_of_date: member.up
                     && report.is_some_and(|report| !booted || report.shards != counts[index]),
                 // One that comes back from a partition still reports the commit that was cut short.
-                // And what a commit took before this term was spent waiting for a leader.
                 slow: !report.is_some_and(|report| report.is_working)
-                    && (stuck.contains(&node)
-                        || (booted
-                            && report
-                                .is_some_and(|report| report.commit_age_us.min(leading_for_us) > stall_us))),
+                    && (stuck.contains(&node) || (booted && report.is_some_and(has_stalled))),
             };
             let diagnosis = monitor.diagnose(symptoms, now);
             health[index] = diagnosis.health;

@@ -19,8 +19,8 @@ pub struct NodeMonitor {
     last_report: Option<LastReport>,
     /// The epoch of the last report that had one.
     last_epoch: u64,
-    /// The greatest age of a commit that it has lately reported, and when.
-    longest_commit: (u64, SteadyTime),
+    longest_commit: Longest,
+    longest_store: Longest,
     /// Its epoch, while it has shards.
     pub owner_in: Option<u64>,
     /// The same, but kept up to date while this node does not lead.
@@ -38,6 +38,25 @@ pub struct NodeMonitor {
     restarted_at: Option<SteadyTime>,
     /// Whether that was soon after the restart before.
     restarted_again: bool,
+}
+
+/// The greatest age that has lately been reported.
+#[derive(Default)]
+struct Longest {
+    age_us: u64,
+    at: SteadyTime,
+}
+
+impl Longest {
+    fn note(&mut self, age_us: u64, now: SteadyTime) {
+        if age_us >= self.age_us(now) {
+            *self = Longest { age_us, at: now };
+        }
+    }
+
+    fn age_us(&self, now: SteadyTime) -> u64 {
+        if now < self.at + COOL_DOWN_US { self.age_us } else { 0 }
+    }
 }
 
 struct LastReport {
@@ -78,9 +97,8 @@ impl NodeMonitor {
         }
         self.last_epoch = report.epoch.unwrap_or(self.last_epoch);
         let age_us = led_since.map_or(0, |since| report.commit_age_us.min(now - since));
-        if age_us >= self.longest_commit.0 || now >= self.longest_commit.1 + COOL_DOWN_US {
-            self.longest_commit = (age_us, now);
-        }
+        self.longest_commit.note(age_us, now);
+        self.longest_store.note(report.unstored_us, now);
         if self.last_report.as_ref().is_some_and(|last| last.report.process != report.process) {
             self.restarted_again = self.is_newly_restarted(now);
             self.restarted_at = Some(now);
@@ -106,9 +124,13 @@ impl NodeMonitor {
     /// How long its commits have lately taken. The one in flight alone would say too little: it may have just begun, and
     /// a node that waits for slices on a full link has none.
     pub fn longest_commit_us(&self, now: SteadyTime) -> u64 {
-        let (age_us, at) = self.longest_commit;
         let in_flight_us = self.last_report.as_ref().map_or(0, |last| last.report.commit_age_us);
-        in_flight_us.max(if now < at + COOL_DOWN_US { age_us } else { 0 })
+        in_flight_us.max(self.longest_commit.age_us(now))
+    }
+
+    /// How long its commits have lately taken to get their copies.
+    pub fn longest_store_us(&self, now: SteadyTime) -> u64 {
+        self.longest_store.age_us(now)
     }
 
     pub fn fresh_report(&self, now: SteadyTime, timeout_us: u64) -> Option<&Report> {

@@ -32,7 +32,7 @@ fn play(voters: usize, beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report
     cluster.taps = ClusterState::sample(&[0]).taps;
     let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
     (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
-    let (mut controller, mut outcome) = (Controller::new(&tuning()), Outcome::default());
+    let (mut controller, mut outcome) = (Controller::new(NodeId(0), &tuning()), Outcome::default());
     controller.voters = NodeId::all().take(voters).collect();
     for now_us in (1..120).map(|beat| beat * HEARTBEAT_US) {
         let now = SteadyTime::from_micros(now_us);
@@ -92,7 +92,8 @@ fn a_node_is_not_fenced_while_a_large_batch_holds_its_commit_up() {
 #[test]
 fn a_shard_is_stopped_once_one_batch_has_hung_two_nodes() {
     let reason = |hangs: &[(u16, u64)]| {
-        let (mut cluster, mut controller) = (ClusterState::sample(&[0, 0]), Controller::new(&tuning()));
+        let (mut cluster, mut controller) =
+            (ClusterState::sample(&[0, 0]), Controller::new(NodeId(0), &tuning()));
         controller.voters = vec![NodeId(0)];
         for (second, &(node, start_us)) in (0..).zip(hangs.iter().chain(&[(0, 0); 2])) {
             let (now, key) = (SteadyTime::from_micros(second * SECOND), "a and b".into());
@@ -134,7 +135,7 @@ fn the_time_that_a_commit_waited_for_a_leader_gets_no_node_fenced() {
 
 #[test]
 fn a_voter_that_does_not_lead_notes_a_nodes_failures_for_its_probation() {
-    let (mut cluster, mut controller) = (cluster("abcde"), Controller::new(&tuning()));
+    let (mut cluster, mut controller) = (cluster("abcde"), Controller::new(NodeId(0), &tuning()));
     let at = |second| SteadyTime::from_micros(second * SECOND);
     controller.handle_report(NodeId(4), Report::default(), at(0));
     // Node 4 has the only shard, and loses it at 1 s and again at 3 s.
@@ -151,18 +152,41 @@ fn a_voter_that_does_not_lead_notes_a_nodes_failures_for_its_probation() {
     assert!(health == [Health::Healthy, Health::Stable]);
 }
 
-/// An open bug: see journal/bugs/leader-on-a-narrow-link.md.
 #[test]
-#[should_panic(expected = "the leader's link excuses its own stall")]
 fn a_leader_on_a_narrow_link_goes_in_time_though_it_slows_the_others_commits() {
-    // From 10 s on, its own commit never ends. The others' go through it, and take 2.5 s.
+    // From 10 s on, its own commit never gets its copies. The others' go through it, and take 2.5 s.
     let outcome = play(5, |now_us, node, _, report| {
         let own_us = now_us.saturating_sub(10 * SECOND);
         report.commit_age_us = if node.0 == 0 { own_us } else { now_us % (5 * SECOND / 2) };
+        report.unstored_us = if node.0 == 0 { own_us } else { report.commit_age_us.min(HEARTBEAT_US) };
         true
     });
     let goes_at_s = outcome.step_down.map_or(outcome.fenced[&0], |(_, second)| second);
     assert!(goes_at_s <= 16, "the leader's link excuses its own stall");
+}
+
+#[test]
+fn a_new_leader_does_not_time_a_stalled_copy_afresh_and_spares_it_where_all_are_slow() {
+    let fenced = |slow_from: u16| {
+        let outcome = play(5, |now_us, node, _, report| {
+            report.unstored_us = if node.0 >= slow_from { now_us + STALL_US } else { 0 };
+            report.commit_age_us = report.unstored_us;
+            true
+        });
+        outcome.fenced
+    };
+    assert_eq!([fenced(4), fenced(1)], [[(4, 2)].into(), [].into()]);
+}
+
+#[test]
+fn a_leader_whose_reports_falter_fences_no_node_before_a_voter_could_say_that_it_hears_it() {
+    // The two other voters' reports stall a second after that node's, and have not yet been missed when that is.
+    let outcome = play(3, |now_us, node, _, _| match node.0 {
+        1 | 2 => !(11 * SECOND + 1..12 * SECOND).contains(&now_us),
+        4 => !(10 * SECOND + 1..12 * SECOND).contains(&now_us),
+        _ => true,
+    });
+    assert_eq!(outcome.fenced, [].into());
 }
 
 /// An open bug: see journal/bugs/disks-that-all-turn-slow.md.
@@ -195,6 +219,15 @@ fn a_leader_that_stops_getting_reports_steps_down_and_fences_nobody() {
     let last_us = |node: NodeId| 10 * SECOND + if node.0 < 3 { HEARTBEAT_US } else { 0 };
     let outcome = play(3, |now_us, node, _, _| node.0 == 0 || now_us <= last_us(node));
     assert_eq!((outcome.step_down, outcome.fenced), (Some((StepDown { heir: None }, 11)), [].into()));
+}
+
+#[test]
+fn a_leader_on_a_lossy_link_steps_down_though_its_own_reports_are_lost_too() {
+    let outcome = play(3, |now_us, node, _, report| {
+        report.hears = (1..5).map(NodeId).filter(|_| node.0 == 2).collect();
+        node.0 < 4 || now_us <= 10 * SECOND
+    });
+    assert_eq!(outcome.step_down, Some((StepDown { heir: Some(NodeId(2)) }, 11)));
 }
 
 #[test]
@@ -377,7 +410,7 @@ fn voters_get_shards(report: &Report, running: usize, are_admitted: bool) -> boo
     let shard =
         |at: u16| crate::state::Shard { owner: Some(NodeId(3 + at % 2)), ..Default::default() }.into();
     (cluster.layout.shards, cluster.shards) = (6, (0..6).map(shard).collect());
-    let mut controller = Controller::new(&tuning());
+    let mut controller = Controller::new(NodeId(0), &tuning());
     controller.voters = NodeId::all().take(3).collect();
     (1..40).any(|beat| {
         let now = SteadyTime::from_micros(beat * HEARTBEAT_US);
