@@ -35,8 +35,21 @@ and no election finished for 42 s. Followers now say when a write is slow, and a
 follower that it had left over 100 entries behind did not count as able to elect another. Now every leader that hands over stays out of elections for 4 s if the others can hold one, and a voter counts for that if it
 answers (`voters_that_it_has_left_far_behind_can_elect_another_if_they_answer`). `a_leader_that_has_handed_over_stays_out_…` tests that it stays out. If its successor dies in those 4 s, the next election can take that much longer.
 
-**Still open.** One of eight runs with the narrow uplink had 79 records up to 2 s late. The leader's entries took just under the 1 s, and it went only after 10 s. In the other runs the others' commits, which go through it, took
+**It was still late at times.** One of eight runs with the narrow uplink had 79 records up to 2 s late. The leader's entries took just under the 1 s, and it went only after 10 s. In the other runs the others' commits, which go through it, took
 2 to 2.7 s. That raises the age at which its own counts as stalled, four times theirs, from 5 s to about 10 s.
 
 It was tried to have a leader step down once its own commit is over 5 s and twice most nodes', while theirs are under 3 s. That acted in 10 of 18 runs, and one run still had 350 records up to 7 s late. It showed no gain, and
-risks elections under overload, so it was taken back. `a_leader_on_a_narrow_link_goes_in_time_though_…` in `crates/cluster` is expected to fail.
+risks elections under overload, so it was taken back.
+
+**The second cause** showed in the fault test's `half-narrow-leader`. Another node led after 3 to 5 s, and then timed the old leader's stalled commit afresh, for 5 s more.
+But that commit lacked a copy, and copies need no leader. Nodes now report that age apart. It is compared with the others' copies only, and counts across a change of leader.
+
+| Six runs each, on a busy machine | From the election to the fencing | Worst delay, s |
+|---|--:|---|
+| Before | 5.1 s | 28.5, 29.0, 29.0, 29.3, 30.4, 34.8 |
+| Now | 2.1 to 2.6 s | 26.1, 26.4, 26.4, 26.5, 26.7, 27.3 |
+
+In the worst run the election came only after 10 s: followers went on hearing a leader that had lost its lease. The likely reason is that a call which is given up closed its link,
+after which the kernel still delivers it. Such links are now reset. The usual election is no sooner for that, and six runs cannot show that the slow one is gone.
+
+`a_leader_on_a_narrow_link_goes_in_time_though_…` and `a_new_leader_does_not_time_a_stalled_copy_afresh_…` in `crates/cluster` test the rule.

@@ -35,4 +35,6 @@ send the same credits at the same times. One asks that the tap be given up on, a
 Only the kernel's figures for the connection might tell them apart, and those were not tried.
 
 **Tests,** in `crates/protocol`: `a_distant_node_with_a_small_window_does_not_show_as_lag` and `a_narrow_link_shows_as_lag_though_its_steps_come_in_parts`.
-`a_narrow_link_shows_as_lag_though_it_carries_a_window_promptly` is expected to fail.
+A third, for the narrow link that is excused, was expected to fail.
+
+**Since then** [turns](../turns.md) have replaced windows and these tests, and that link is blamed. So would a node be that only reads its sockets more slowly than the traffic comes, while its analysis keeps up.

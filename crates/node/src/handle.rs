@@ -29,7 +29,7 @@ pub enum Event {
 pub struct Handle(mpsc::UnboundedSender<Event>);
 
 impl Handle {
-    /// Credit bounds what taps can put into the queue, and everything else answers a request.
+    /// Turns bound what taps can put into the queue, and everything else answers a request.
     pub fn new() -> (Handle, mpsc::UnboundedReceiver<Event>) {
         let (sender, events) = mpsc::unbounded_channel();
         (Handle(sender), events)

@@ -316,7 +316,7 @@ fn no_tap_is_given_up_on_while_the_cluster_is_away_for_longer_than_max_lag() {
 
 #[test]
 fn a_backlog_at_a_tap_is_waited_for_until_max_lag_if_no_node_has_failed() {
-    // The sink is down, so the nodes stop committing and withhold credit.
+    // The sink is down, so the nodes stop committing and withhold turns.
     let faults = [(Kind::SinkOutage, Some(0), 10, 30), (Kind::TapStall, Some(0), 35, 40)];
     let mut scenario = Scenario {
         profile: "carrier,packets=20,taps=2,pps=60k,duration=80s".into(),

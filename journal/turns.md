@@ -1,0 +1,38 @@
+# Taps send in turns
+
+## Problem
+After any stall every tap has a backlog. Credit limited a node's memory, but not how many taps sent at once. TCP shares a link by streams, so the copies of
+other nodes' commits got a few parts in 160 of it, and every commit waited for the fullest link.
+
+Credit also had to guess whose fault a backlog was, from how many messages were on their way and how old they were. That took four rules. A node's full link
+still passed for slow taps, and a narrow link [could be excused for ever](bugs/window-taken-for-a-narrow-link.md).
+
+## Design
+[The protocol](../docs/protocol.md#turns) has the rules. The node alone decides, from one pool of memory and one line of requests. It also tells each tap how long it kept it waiting,
+so the tap's account is a sum of times.
+
+- **Each node has its own order among equally old requests.** Otherwise 21 nodes would call on the same 24 taps. With 1 Gb/s at each tap, that is 143 MB/s for a node that needs 175. This was reasoned, not run.
+- **Each tap has turns from two nodes, on average.** With few nodes, taps on modest links must all send at once. A fixed sixth of the taps would cut a lone node's intake to a sixth. Also reasoned.
+- **Time is the tap's until the node says otherwise.** On a narrow link the request itself waits behind the last turn's bytes, so "I have asked" proves nothing.
+
+## What failed
+**Asking for every step.** That adds a round trip to every batch, and allows one step in each round trip. In the simulator's test of starved nodes, where taps' messages take 4 s,
+healthy taps were blamed and 807 of 1,867 records were partial. Standing turns mended that, and light load now sends no request at all.
+
+**Counting turns in bytes, by the measured rate.** The limit was the best delivery rate of 10 s, times 200 ms or three round trips. Bytes are counted a message at a time, and the best rate is
+seen just when no copies arrive. So up to 36 of 42 simulated taps sent at once, where 12 were meant to. A count needs no estimate, and is the same at any scale.
+
+These ran with one commit in flight and slices of format 2. Each cell has the worst delay in seconds, for seeds 0 to 2.
+
+    cargo run --release -p crosstap-sim --example recover -- FAULT --seed N --sites 7 --shards 42 --pps 30000 \
+        --packets 150 --late-tap --cutting 0.1 --upload-ms 500 --usable-kib 4096
+
+| | `kill --headroom 1.5` | `site-cut --cut-ms 20000 --headroom 2` |
+|---|---|---|
+| Credit | 30.8, 29.6, 29.3 | 34.9, 33.7, 33.3 |
+| Turns by the measured rate | 29.4, 27.6, 27.6 | 35.9, 32.9, 37.3 |
+| **12 turns, as the rule gives** | 27.6, 27.9, 27.6 | 33.2, 34.1, 32.6 |
+| 7 turns | 27.2, 29.3, 31.2 | 32.9, 35.4, 34.2 |
+| 4 turns | 27.4, 27.4, 27.6 | 31.1, 31.1, 33.2 |
+
+Four turns do best, but a simulated stream has no slow start and a simulated tap no link of its own. So we kept the larger number.
