@@ -59,7 +59,7 @@ impl Batches {
                 self.memory_bytes -= batch.memory_bytes();
                 match batch.rows.len() {
                     BATCH_ROWS.. => batch.flush(&mut self.sorter, taker),
-                    len => batch.rows.reserve_exact((7 * len).max(BATCH_ROWS / 64)),
+                    len => batch.rows.reserve_exact((3 * len).max(BATCH_ROWS / 64)),
                 }
                 self.memory_bytes += batch.memory_bytes();
             }

@@ -31,6 +31,8 @@ const IS_LONG: u32 = 1;
 const IMPLIES_BASELINE: u32 = 2;
 const FLAG_BITS: u32 = 2;
 const DISTANCE_BITS: u32 = u8::BITS * HEAD_BYTES as u32 - FLAG_BITS;
+/// Few patches are longer.
+const LONG_PATCH_BYTES: usize = 1024;
 /// With more steps between two deltas, a patch for each costs more than one whole entry.
 const MOST_STEPS: u32 = 2;
 
@@ -120,8 +122,11 @@ impl Patches {
         let implied = self.implied_baseline.take().filter(|_| entry.reasons == old.reasons);
         let implies_baseline = implied.is_some() && implied == conn.baseline;
         let Patches { log, expected_bytes, before, after, .. } = self;
-        if log.is_empty() {
-            log.reserve_exact(*expected_bytes + *expected_bytes / 8);
+        if log.capacity() - log.len() < LONG_PATCH_BYTES {
+            // To double would waste much, since every shard's log outgrows the last at a booking line.
+            log.reserve_exact(
+                expected_bytes.saturating_sub(log.len()) + log.len() / 4 + 4 * LONG_PATCH_BYTES,
+            );
         }
         conn.connection.flatten(after);
         let head = distance << FLAG_BITS | (u32::from(implies_baseline) * IMPLIES_BASELINE);

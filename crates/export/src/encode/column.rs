@@ -265,16 +265,23 @@ impl ColumnBuilder {
         self.pages.push(CompressedPage::new(page, size));
     }
 
-    /// Writes the column's `rows` rows to `out` as one column chunk.
+    /// Encodes all its `rows`, and frees the room for staging. Returns about how many bytes it will write.
+    pub fn encode_rest(&mut self, rows: usize, scratch: &mut Scratch) -> usize {
+        /// Enough for a page's header, and for most words.
+        const SMALL_PART_BYTES: usize = 32;
+        self.encode(rows, scratch);
+        (self.cells, self.words, self.addresses) = Default::default();
+        let small_parts = self.pages.len() + 1 + self.dictionary.words.len();
+        self.pages.iter().map(CompressedPage::compressed_size).sum::<usize>() + small_parts * SMALL_PART_BYTES
+    }
+
+    /// Writes the encoded pages to `out` as one column chunk.
     pub fn finish(
-        mut self,
-        rows: usize,
+        self,
         descriptor: ColumnDescPtr,
         labels: &Labels,
-        scratch: &mut Scratch,
         out: &mut TrackedWrite<Vec<u8>>,
     ) -> ColumnChunkMetaData {
-        self.encode(rows, scratch);
         let start = out.bytes_written() as i64;
         let mut encodings = vec![Encoding::RLE, self.encoding()];
         let (mut values, mut size, mut data_start, mut dictionary_start) = (0, 0, start, None);

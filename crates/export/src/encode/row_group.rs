@@ -88,10 +88,11 @@ impl RowGroupBuilder {
         size_of::<Self>() + self.memory_bytes
     }
 
-    pub fn finish(self, labels: &Labels, scratch: &mut Scratch) -> RowGroup {
-        let mut out = TrackedWrite::new(Vec::with_capacity(self.memory_bytes));
+    pub fn finish(mut self, labels: &Labels, scratch: &mut Scratch) -> RowGroup {
+        let most_bytes = self.columns.iter_mut().map(|column| column.encode_rest(self.rows, scratch)).sum();
+        let mut out = TrackedWrite::new(Vec::with_capacity(most_bytes));
         let columns = (self.columns.into_iter().enumerate())
-            .map(|(index, column)| column.finish(self.rows, SCHEMA.column(index), labels, scratch, &mut out))
+            .map(|(index, column)| column.finish(SCHEMA.column(index), labels, &mut out))
             .collect();
         let bytes = out.into_inner().expect(IN_MEMORY).into_boxed_slice().into();
         RowGroup { rows: self.rows, bytes, columns }

@@ -5,7 +5,7 @@
 
 use std::hint::select_unpredictable as select;
 
-use super::flat::{FlatReader, FlatState, Group, join, split};
+use super::flat::{COMMON_GROUPS, FlatReader, FlatState, Group, join, split};
 use super::{unzigzag, zigzag};
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::same_tap::Fingerprint;
@@ -55,19 +55,15 @@ impl FullState {
         let (span_us, span_high) = split(self.last_us.wrapping_sub(self.first_us));
         let ([sum, count, highest, lowest, min, max], [sum_high, handshake, low_side, high_side]) =
             self.rtt.lanes();
-        let [low_packets, low_loss, low_fixed] = low.groups(now_us, &high.stream, &mut flat.rare);
-        let [high_packets, high_loss, high_fixed] = high.groups(now_us, &low.stream, &mut flat.rare);
         let kind = kind | if self.resumed.is_some() { IS_RESUMED } else { 0 };
-        flat.groups.extend([
-            [span_us, sum, count, highest, lowest, min, max, 0],
-            low_packets,
-            low_loss,
-            high_packets,
-            high_loss,
-            [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind],
-            low_fixed,
-            high_fixed,
-        ]);
+        // Each group is written in place as soon as it is known, or the compiler would spill them all and copy them.
+        flat.groups.resize(COMMON_GROUPS, Group::default());
+        let [timing, low_packets, low_loss, high_packets, high_loss, start, low_fixed, high_fixed] =
+            flat.groups.first_chunk_mut().expect("it was just resized");
+        *timing = [span_us, sum, count, highest, lowest, min, max, 0];
+        *start = [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind];
+        low.put_groups([low_packets, low_loss, low_fixed], now_us, &high.stream, &mut flat.rare);
+        high.put_groups([high_packets, high_loss, high_fixed], now_us, &low.stream, &mut flat.rare);
         if low.vantages.is_some() | high.vantages.is_some() {
             Vantages::flatten_both(&self.halves, flat);
         }
@@ -105,38 +101,34 @@ impl FullState {
 
 impl HalfConnection {
     #[inline(always)]
-    fn groups(&self, now_us: ShortTime, peer: &Stream, rare: &mut Vec<u8>) -> [Group; 3] {
+    fn put_groups(
+        &self,
+        [busy, loss, fixed]: [&mut Group; 3],
+        now_us: ShortTime,
+        peer: &Stream,
+        rare: &mut Vec<u8>,
+    ) {
+        let LossLanes([counts, refilled, repeated, rare_counts]) = self.stream.loss_lanes(rare);
         let (copies, copied_bytes) =
             self.vantages.as_ref().map_or((0, 0), |all| (all.copies, all.copied_bytes));
         let (packets, packets_high) = split(self.sightings.wrapping_sub(copies));
         let (bytes, bytes_high) = split(self.sighted_bytes.wrapping_sub(copied_bytes));
+        let unexplained = most_length(bytes, repeated).wrapping_sub(self.stream.next - self.stream.start);
+        let [awaits, awaited, age] = self.sample.lanes(self.stream.next, self.ts_val, self.last_us);
+        *loss = [counts, repeated, refilled, unexplained, rare_counts, awaits, awaited, age];
+
         let (now_us, peer_start, peer_next) = bases(packets, now_us, (peer.start, peer.next));
-        let LossLanes([counts, refilled, repeated, rare_counts]) = self.stream.loss_lanes(rare);
-        let length = self.stream.next - self.stream.start;
-        let unexplained = most_length(bytes, repeated).wrapping_sub(length);
+        let first_ack = zigzag(self.first_ack.offset_from(peer_start));
+        let (tap, ttl, habits) = (self.tap.into(), self.ttl.into(), self.traits.habits_lane());
+        let mss = u32::from(self.traits.mss().0) << 1 | u32::from(self.vantages.is_some());
+        *fixed = [self.stream.start.0, habits, packets_high, bytes_high, tap, ttl, mss, first_ack];
+
         let [ip_id, hash] = self.fingerprint.lanes();
         let ip_id = select(ip_id != 0, ip_id.wrapping_sub(packets) | HAS_IP_ID, 0) % (2 * HAS_IP_ID);
         let ts_val = self.ts_val.0.wrapping_sub(ticks(self.seen, self.last_us));
-        let [awaits, awaited, age] = self.sample.lanes(self.stream.next, self.ts_val, self.last_us);
         let (silence, ack) =
             (zigzag(now_us.offset_from(self.last_us)), zigzag(self.ack.offset_from(peer_next)));
-        let first_ack = zigzag(self.first_ack.offset_from(peer_start));
-        let (tap, ttl, mss) = (self.tap.into(), self.ttl.into(), u32::from(self.traits.mss().0));
-        let mss = mss << 1 | u32::from(self.vantages.is_some());
-        [
-            [packets, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()],
-            [counts, repeated, refilled, unexplained, rare_counts, awaits, awaited, age],
-            [
-                self.stream.start.0,
-                self.traits.habits_lane(),
-                packets_high,
-                bytes_high,
-                tap,
-                ttl,
-                mss,
-                first_ack,
-            ],
-        ]
+        *busy = [packets, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()];
     }
 
     fn unflatten(
