@@ -44,6 +44,6 @@ An evicted record rightly has the deadline of the timeout that would have closed
 **The third row was a fault.** Records are counted in buckets of 250 ms, and the bucket in which the deadline jumps took the longer timeout. With whole seconds the jump is at a bucket's edge.
 A bucket now ends at the jump. Taking the shorter timeout would have counted punctual records as late. Records that were evicted before the order can still share such a bucket, and then get the shorter one.
 
-**The last row is an open bug.** A commit fixes its records' deadlines. An evicted record is committed before its timeout has run out, so a later order should still move its deadline, and does not.
-It shows only if the record then waits for the sink for over 12 s. The cure is to store each bucket's capture time with the outbox, which changes the stored commits. That was not built.
+**The last row was a bug too.** A commit fixed its records' deadlines. An evicted record is committed before its timeout has run out, so a later order should still move its deadline, and did not.
+It showed only if the record then waited for the sink for over 12 s. Since 0.7.0 the outbox keeps each bucket's capture time, and the timeout is looked up when lateness is judged. Files that an earlier release committed keep their fixed timeouts.
 The test is `a_shorter_timeout_moves_the_deadline_of_evicted_records`.

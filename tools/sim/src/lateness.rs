@@ -394,7 +394,6 @@ mod tests {
 
     /// See journal/looser-checks.md.
     #[test]
-    #[should_panic(expected = "late records are not counted")]
     fn a_shorter_timeout_moves_the_deadline_of_evicted_records_that_wait_for_the_sink() {
         let scenario = cramped(with_a_longer_timeout(18_000, &[(Kind::SinkOutage, 30, 50)]));
         let workload = Workload::new(&scenario);

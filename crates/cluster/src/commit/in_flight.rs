@@ -9,7 +9,7 @@ use crosstap_timing::SteadyTime;
 use crate::copies::{Replication, SlowDisks};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::state::{ClusterState, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit};
+use crate::state::{ClusterState, Commit, Deadline, Delta, ObjectRef, OutboxFile, ShardCommit, Silence};
 use crate::worker::{Cut, Job, ShardCut, WorkCounters};
 
 /// A commit that moves at least this fast is busy, not stalled.
@@ -171,8 +171,7 @@ impl InFlight {
             if let Some(start_us) = start_us(cluster, seen_us)
                 && let Some((_, deadlines)) = by_end_minute.range_mut(minute_of(seen_us) + 1..).next()
             {
-                let idle_us = cluster.settings.schedule.deadline_us(seen_us) - seen_us;
-                deadlines.push(Deadline { start_us, idle_us, records });
+                deadlines.push(Deadline { start_us, silence: Silence::SinceUs(seen_us), records });
             }
         }
         files

@@ -35,9 +35,11 @@ pub(crate) struct Lateness {
 }
 
 impl Lateness {
-    pub fn of(file: &OutboxFile, wall_us: u64) -> Lateness {
+    pub fn of(file: &OutboxFile, cluster: &ClusterState, wall_us: u64) -> Lateness {
         let delay_us = |deadline: &Deadline| wall_us.saturating_sub(deadline.start_us);
-        let late = file.deadlines.iter().filter(|due| delay_us(due) > due.idle_us + EXPORT_ALLOWANCE_US);
+        let late = file.deadlines.iter().filter(|due| {
+            delay_us(due) > due.silence.length_us(&cluster.settings.schedule) + EXPORT_ALLOWANCE_US
+        });
         Lateness {
             late_records: late.map(|deadline| deadline.records).sum(),
             worst_delay_us: file.deadlines.iter().map(delay_us).max().unwrap_or(0),

@@ -182,7 +182,7 @@ impl Node {
     fn totals_with_overdue(&self) -> Totals {
         let (cluster, mut totals) = (&self.cx.cluster, self.cx.cluster.totals);
         let Some(wall_us) = self.clocks.deadline_time_us(self.cx.now) else { return totals };
-        let waiting = cluster.outbox().map(|file| Lateness::of(file, wall_us));
+        let waiting = cluster.outbox().map(|file| Lateness::of(file, cluster, wall_us));
         for Lateness { late_records, worst_delay_us } in waiting.filter(|file| file.late_records > 0) {
             totals.add(&Totals { late_records, worst_delay_us, ..Totals::default() });
         }

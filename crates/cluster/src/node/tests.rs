@@ -12,7 +12,7 @@ use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, SECOND};
 use super::*;
 use crate::budget::tests::cluster_with_chain;
 use crate::object::Object;
-use crate::state::{Deadline, ObjectRef, OutboxFile, SinkId};
+use crate::state::{Deadline, ObjectRef, OutboxFile, Silence, SinkId};
 use crate::worker::{Dates, Job};
 
 /// The wall clock when the node starts.
@@ -95,7 +95,7 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     let file = OutboxFile {
         object: ObjectRef { id: object.id, len: 7, checksum: object.checksum, holders },
         path: "file".into(),
-        deadlines: vec![Deadline { start_us: START_US, idle_us: SECOND, records: 1 }],
+        deadlines: vec![Deadline { start_us: START_US, silence: Silence::LengthUs(SECOND), records: 1 }],
     };
     let mut cluster = ClusterState::sample(&[START_US]);
     Arc::make_mut(&mut cluster.members[0]).outbox.insert(object.id, file.into());

@@ -130,9 +130,10 @@ impl Outbox {
                 && let Some(wall_us) = wall_us().or(file.deadlines.is_empty().then_some(0))
             {
                 let arrived_us = wall_us.saturating_sub(cx.now - at).saturating_sub(held_us);
-                let Lateness { late_records, worst_delay_us: delay_us } = Lateness::of(file, arrived_us);
+                let Lateness { late_records, worst_delay_us: delay_us } =
+                    Lateness::of(file, &cx.cluster, arrived_us);
                 // `status` calls records late once their deadline passes with their file still in the outbox.
-                let has_time = Lateness::of(file, wall_us + HEAD_START_US).late_records == 0;
+                let has_time = Lateness::of(file, &cx.cluster, wall_us + HEAD_START_US).late_records == 0;
                 let others = if has_time { cx.cluster.nodes().skip(1).count() as u64 } else { 0 };
                 *state = State::Published {
                     publication: Publication { sink: self.sink, file: id, delay_us, late_records },

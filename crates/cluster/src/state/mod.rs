@@ -32,7 +32,7 @@ use crosstap_protocol::admin::{NodeSpec, TapSpec};
 use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
 pub use gaps::MissedTime;
-pub use objects::{Deadline, Delta, ObjectRef, OutboxFile};
+pub use objects::{Deadline, Delta, ObjectRef, OutboxFile, Silence};
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
 pub use sink::{SinkId, StatedSink};

@@ -1,5 +1,6 @@
 //! The stored objects that the cluster state refers to: the deltas of shards, and the files in the outbox.
 
+use crosstap_conntrack::Schedule;
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -42,9 +43,27 @@ pub struct OutboxFile {
 pub struct Deadline {
     /// On the wall clock.
     pub start_us: u64,
-    /// The silence that closed them.
-    pub idle_us: u64,
+    pub silence: Silence,
     pub records: u64,
+}
+
+/// The silence that closes some records, or would have if they had not been evicted.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Silence {
+    /// It began at this capture time. An evicted record is committed before it ends, so a new timeout can still change
+    /// its length.
+    SinceUs(u64),
+    /// Releases up to 0.6.0 stored only its length.
+    LengthUs(u64),
+}
+
+impl Silence {
+    pub fn length_us(self, schedule: &Schedule) -> u64 {
+        match self {
+            Silence::SinceUs(since_us) => schedule.deadline_us(since_us) - since_us,
+            Silence::LengthUs(length_us) => length_us,
+        }
+    }
 }
 
 impl ClusterState {

@@ -46,11 +46,11 @@ impl Member {
 
 impl OutboxFile {
     /// A live tap's capture time is the wall clock's, so the last packets stand in for the deadlines' starts.
-    fn upgrade(self, is_live: bool, idle_us: u64) -> state::OutboxFile {
+    fn upgrade(self, is_live: bool, idle_us: u64) -> v2::OutboxFile {
         let starts = self.last_seen.into_iter().filter(|_| is_live);
         let deadlines =
-            starts.map(|(start_us, records)| state::Deadline { start_us, idle_us, records }).collect();
-        state::OutboxFile { object: self.object, path: self.path, deadlines }
+            starts.map(|(start_us, records)| v2::Deadline { start_us, idle_us, records }).collect();
+        v2::OutboxFile { object: self.object, path: self.path, deadlines }
     }
 }
 

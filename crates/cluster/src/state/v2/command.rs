@@ -8,7 +8,8 @@ use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::Totals;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{self, Delta, OutboxFile, Placement, Publication, ShardFailure, SinkId, TapChange};
+use super::OutboxFile;
+use crate::state::{self, Delta, Placement, Publication, ShardFailure, SinkId, TapChange};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -70,6 +71,7 @@ impl Commit {
             state::ShardCommit { shard, assigned_version, delta, is_whole: whole.contains(&shard) }
         });
         let (shards, gaps) = (shards.collect(), BTreeMap::new());
+        let files = files.iter().map(OutboxFile::upgrade).collect();
         let commit = state::Commit { id, state_version, shards, released, files, totals, gaps };
         state::Command::Advance { commits: vec![commit], published: Vec::new() }
     }

@@ -6,6 +6,7 @@
 //! The layout of these types never changes. Before one of the imported types changes, its old definition is copied here.
 
 mod command;
+mod outbox;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,9 +16,10 @@ use crosstap_packet::TapId;
 use crosstap_protocol::admin::{Admin, AdminCommand, NodeSpec, TapSpec};
 use crosstap_protocol::ids::{ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
+pub(super) use outbox::{Deadline, OutboxFile};
 use serde::{Deserialize, Serialize};
 
-use super::{AdminLog, Feed, OutboxFile, Settings, Shard, Stop};
+use super::{AdminLog, Feed, Settings, Shard, Stop};
 use crate::settings::Layout;
 use crate::state;
 
@@ -110,6 +112,16 @@ impl ClusterState {
 }
 
 impl Member {
+    fn of(member: &state::Member, settings: &Settings) -> Member {
+        let state::Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox, .. } =
+            member.clone();
+        let outbox = outbox
+            .iter()
+            .map(|(&id, file)| (id, Arc::new(OutboxFile::of(file, &settings.schedule))))
+            .collect();
+        Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox }
+    }
+
     fn upgrade(&self) -> state::Member {
         state::Member {
             spec: self.spec.clone(),
@@ -118,7 +130,7 @@ impl Member {
             epoch: self.epoch,
             boot_nonce: self.boot_nonce,
             last_commit: self.last_commit,
-            outbox: self.outbox.clone(),
+            outbox: self.outbox.iter().map(|(&id, file)| (id, Arc::new(file.upgrade()))).collect(),
             admitted: true,
             capacity: super::FULL_CAPACITY,
         }
@@ -153,7 +165,7 @@ impl From<&state::ClusterState> for ClusterState {
             settings: cluster.settings.clone(),
             version: cluster.version,
             placed_version: cluster.placed_version,
-            members: cluster.members.iter().map(|member| Member::from(&**member)).collect(),
+            members: cluster.members.iter().map(|member| Member::of(member, &cluster.settings)).collect(),
             taps: cluster.taps.iter().map(Tap::from).collect(),
             shards: cluster.shards.clone(),
             totals: cluster.totals,
@@ -161,14 +173,6 @@ impl From<&state::ClusterState> for ClusterState {
             admin_log: cluster.admin_log.clone(),
             stopped: cluster.stopped.clone(),
         }
-    }
-}
-
-impl From<&state::Member> for Member {
-    fn from(member: &state::Member) -> Member {
-        let state::Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox, .. } =
-            member.clone();
-        Member { spec, membership, up, epoch, boot_nonce, last_commit, outbox }
     }
 }
 

@@ -1,0 +1,40 @@
+//! An outbox's file as versions 2 and 3 of the Raft log store it.
+
+use crosstap_conntrack::Schedule;
+use serde::{Deserialize, Serialize};
+
+use crate::state::{self, ObjectRef, Silence};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutboxFile {
+    pub object: ObjectRef,
+    pub path: String,
+    pub deadlines: Vec<Deadline>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deadline {
+    pub start_us: u64,
+    pub idle_us: u64,
+    pub records: u64,
+}
+
+impl OutboxFile {
+    pub fn upgrade(&self) -> state::OutboxFile {
+        let deadlines = self.deadlines.iter().map(|&Deadline { start_us, idle_us, records }| {
+            state::Deadline { start_us, silence: Silence::LengthUs(idle_us), records }
+        });
+        state::OutboxFile {
+            object: self.object.clone(),
+            path: self.path.clone(),
+            deadlines: deadlines.collect(),
+        }
+    }
+
+    pub fn of(file: &state::OutboxFile, schedule: &Schedule) -> OutboxFile {
+        let deadlines = file.deadlines.iter().map(|&state::Deadline { start_us, silence, records }| {
+            Deadline { start_us, idle_us: silence.length_us(schedule), records }
+        });
+        OutboxFile { object: file.object.clone(), path: file.path.clone(), deadlines: deadlines.collect() }
+    }
+}
