@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use crosstap_export::{Chunk, Exporter, layout, seal};
 use crosstap_packet::TapId;
-use crosstap_sink::{Claim, MinuteWalk, Order, Sink, roll_up};
+use crosstap_sink::{Claim, MinuteWalk, Order, Sink, digest_all, roll_up};
 use tokio::runtime::Runtime;
 
 const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
@@ -57,7 +57,8 @@ impl Destination {
         if !self.sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
             self.sink.put(layout::NOTHING_FOUND, NOTHING_FOUND_TEXT.into()).await?;
         }
-        Ok(self.sink.delete(layout::UNFINISHED).await?)
+        self.sink.delete(layout::UNFINISHED).await?;
+        Ok(digest_all(&self.sink, u64::MAX).await?)
     }
 
     /// Notes the gaps in pieces that end with a summarised minute, since only the ends of a long piece get files.

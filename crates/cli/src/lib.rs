@@ -11,7 +11,6 @@ mod generator;
 mod listing;
 mod log;
 mod output;
-mod prefix_list;
 mod process;
 mod tunnels;
 mod unwatched;

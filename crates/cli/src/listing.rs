@@ -1,12 +1,12 @@
 //! How `records` and `connections` print their rows.
 
-use std::io::{self, BufWriter, StdoutLock};
+use std::io::{self, BufWriter, StdoutLock, Write};
 use std::ops::ControlFlow;
 
 use crosstap_export::Labels;
 use crosstap_record::Record;
-use crosstap_report::community_id;
-use crosstap_report::text::{Format, RecordPrinter, Value};
+use crosstap_report::text::{Format, RecordPrinter, Value, shown_values};
+use crosstap_report::{Explanation, community_id};
 
 use crate::output;
 
@@ -23,10 +23,17 @@ pub struct Listing {
     /// How records are printed; a table shows the main columns only
     #[arg(long, default_value = "table")]
     format: Format,
+    /// Tell each connection in plain words
+    #[arg(long, conflicts_with_all = ["format", "community_id"])]
+    explain: bool,
 }
 
-/// Gives a record's own columns.
-type Values = fn(&Record, &Labels) -> Vec<Value>;
+/// What the rows are.
+pub struct Listed {
+    pub is_joined: bool,
+    /// The nodes still hold them.
+    pub is_held: bool,
+}
 
 impl Listing {
     pub fn limit(&self) -> usize {
@@ -37,20 +44,27 @@ impl Listing {
         self.format == Format::Table
     }
 
-    pub fn start(&self, is_joined: bool, values: Values) -> io::Result<Rows<'_>> {
+    pub fn start(&self, Listed { is_joined, is_held }: Listed) -> io::Result<Rows<'_>> {
         let extra = [is_joined.then_some("pieces"), self.community_id.then_some("community_id")];
         let extra: Vec<_> = extra.into_iter().flatten().collect();
         let mut printer =
             RecordPrinter::with_extra(BufWriter::new(io::stdout().lock()), self.format, &extra)?;
         printer.fit(output::screen_width());
-        Ok(Rows { listing: self, printer, values, printed: 0, outcome: Ok(()) })
+        Ok(Rows {
+            listing: self,
+            printer: (!self.explain).then_some(printer),
+            is_held,
+            printed: 0,
+            outcome: Ok(()),
+        })
     }
 }
 
 pub struct Rows<'a> {
     listing: &'a Listing,
-    printer: RecordPrinter<BufWriter<StdoutLock<'static>>>,
-    values: Values,
+    /// `None` for plain words.
+    printer: Option<RecordPrinter<BufWriter<StdoutLock<'static>>>>,
+    is_held: bool,
     printed: usize,
     outcome: io::Result<()>,
 }
@@ -60,7 +74,12 @@ impl Rows<'_> {
     pub fn print(&mut self, record: &Record, pieces: Option<usize>, labels: &Labels) -> ControlFlow<()> {
         let pieces = pieces.map(|pieces| Value::Number(pieces as i64));
         let id = self.listing.community_id.then(|| Value::Text(community_id(record.client, record.server)));
-        self.outcome = self.printer.print_values((self.values)(record, labels), pieces.into_iter().chain(id));
+        self.outcome = match &mut self.printer {
+            Some(printer) => {
+                printer.print_values(shown_values(record, labels, self.is_held), pieces.into_iter().chain(id))
+            }
+            None => writeln!(io::stdout(), "{}", Explanation::of(record, labels, self.is_held)),
+        };
         self.printed += 1;
         let goes_on = self.outcome.is_ok() && self.printed < self.listing.limit();
         if goes_on { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
@@ -69,7 +88,7 @@ impl Rows<'_> {
     /// Returns how many rows were printed.
     pub fn finish(self) -> io::Result<usize> {
         self.outcome?;
-        self.printer.finish()?;
+        self.printer.map_or(Ok(()), RecordPrinter::finish)?;
         Ok(self.printed)
     }
 }

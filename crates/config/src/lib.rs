@@ -46,6 +46,7 @@ pub struct Config {
     /// A directory, which is absolute after loading, or `s3://bucket/prefix`.
     pub sink: String,
     pub prefix_groups: Option<PathBuf>,
+    pub autonomous_systems: Option<PathBuf>,
     /// Bytes per node.
     pub memory: Option<u64>,
     pub nodes: Vec<NodeEntry>,
@@ -113,6 +114,7 @@ impl Default for Config {
             failure_timeout: Duration::from_micros(crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US),
             sink: "records".into(),
             prefix_groups: None,
+            autonomous_systems: None,
             memory: None,
             nodes: Vec::new(),
             taps: Vec::new(),

@@ -58,6 +58,7 @@ struct File {
     failure_timeout: Quantity,
     sink: Option<Text>,
     prefix_groups: Option<PathBuf>,
+    autonomous_systems: Option<PathBuf>,
     memory: Quantity,
     #[serde(default)]
     node: Vec<Node>,
@@ -131,6 +132,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
             None => dir.join(default.sink).display().to_string(),
         },
         prefix_groups: file.prefix_groups.as_ref().map(|path| dir.join(path)),
+        autonomous_systems: file.autonomous_systems.as_ref().map(|path| dir.join(path)),
         memory: file.memory.as_ref().map(memory).transpose()?,
         nodes: nodes(&file.node)?,
         taps: taps(&file.tap)?,

@@ -17,6 +17,10 @@ pub(crate) fn render(config: &Config) -> String {
     ]
     .map(duration);
     let (shards, sink) = (config.shards, quote(&config.sink));
+    let autonomous_systems = match &config.autonomous_systems {
+        Some(path) => format!("autonomous-systems = {}", quote(&path.to_string_lossy())),
+        None => "# autonomous-systems = \"asn.mmdb\"".into(),
+    };
     let prefix_groups = match &config.prefix_groups {
         Some(path) => format!("prefix-groups = {}", quote(&path.to_string_lossy())),
         None => "# prefix-groups = \"prefixes.txt\"".into(),
@@ -56,6 +60,9 @@ max-lag = {max_lag}
 
 # A list of named address prefixes for reports to group by.
 {prefix_groups}
+
+# An MMDB file or a routing table as text, for reports by autonomous system.
+{autonomous_systems}
 
 # Connections are spread over this many shards. Fixed once the cluster has started.
 shards = {shards}

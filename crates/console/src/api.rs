@@ -1,6 +1,7 @@
 //! The JSON that the page asks for. Parameters are the options of `crosstap report`, `records` and `connections`.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,18 +16,19 @@ use crosstap_connections::Survey;
 use crosstap_export::layout::MINUTE_US;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
-use crosstap_report::text::{Value, open_values, record_columns, record_values};
+use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
-    JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, community_id, find_connections, find_records,
-    latest_minute_us, report_with_open,
+    Explanation, JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, community_id, find_connections,
+    find_records, latest_minute_us, reached_us, report_with_open,
 };
 use crosstap_sink::{Order, Sink, SinkError};
 use futures::TryStreamExt;
+use futures::future::OptionFuture;
 use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::period::{Period, Shown};
+use crate::period::{Period, Shown, silent_seconds};
 use crate::{OpenSource, StatusSource};
 
 const RECORDS_SHOWN: usize = 200;
@@ -63,7 +65,10 @@ async fn describe_sink(
 ) -> Result<Json<serde_json::Value>, Refusal> {
     let asked: Period = options(parameters)?;
     let latest_us = latest_minute_us(&api.sink).await?;
-    let Shown { minutes, finished, silent_minutes } = asked.resolve(latest_us, crosstap_clock::wall_us())?;
+    let reached_us =
+        OptionFuture::from(latest_us.map(|minute_us| reached_us(&api.sink, minute_us))).await.transpose()?;
+    let now_us = crosstap_clock::wall_us();
+    let Shown { minutes, finished } = asked.resolve(latest_us, now_us)?;
     let text = |time_us: u64| Value::Time(time_us as i64);
     let span = |minutes: Range<u64>| json!({ "from": text(minutes.start * MINUTE_US), "to": text(minutes.end * MINUTE_US) });
     Ok(Json(json!({
@@ -71,7 +76,7 @@ async fn describe_sink(
         "latest_minute": latest_us.map(text),
         "period": minutes.map(span),
         "pin": finished.map(span),
-        "silent_minutes": silent_minutes,
+        "silent_seconds": reached_us.and_then(|reached_us| silent_seconds(reached_us, now_us)),
     })))
 }
 
@@ -110,9 +115,9 @@ async fn records(
     State(api): State<Arc<Api>>,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, Refusal> {
-    let Search { filter, joined } = options(parameters)?;
+    let Search { filter, joined } = options(with_endpoints(parameters))?;
     let _turn = api.turns.acquire().await;
-    let mut found = Latest::new(record_values);
+    let mut found = Latest::default();
     let in_time = match joined {
         true => timeout(JOIN_TIME, found.add_connections(&api.sink, filter.clone())).await,
         false => timeout(SEARCH_TIME, found.add_records(&api.sink, filter.clone())).await,
@@ -125,10 +130,10 @@ async fn records(
         filter.check_names(&api.sink).await?;
     }
     let columns = columns(joined);
-    let rows: Vec<_> = found.rows.into_values().rev().collect();
+    let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Problem::keep_first_of_each_file(&mut found.problems);
     Ok(Json(
-        json!({ "columns": columns, "rows": rows, "stopped_by": stopped_by, "problems": found.problems }),
+        json!({ "columns": columns, "rows": rows, "words": words, "stopped_by": stopped_by, "problems": found.problems }),
     ))
 }
 
@@ -137,7 +142,7 @@ async fn open_connections(
     State(api): State<Arc<Api>>,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, Refusal> {
-    let filter: RecordFilter = options(parameters)?;
+    let filter: RecordFilter = options(with_endpoints(parameters))?;
     let Some(ask) = &api.open else { return Ok(Json(serde_json::Value::Null)) };
     let _turn = api.turns.acquire().await;
     let Survey { pieces, position_us, has_more, mut doubts } =
@@ -145,12 +150,14 @@ async fn open_connections(
             Ok(error) => error.into(),
             Err(error) => Refusal(StatusCode::BAD_GATEWAY, format!("{error:#}")),
         })?;
-    let mut found = Latest::new(open_values);
+    let mut found = Latest { is_held: true, ..Latest::default() };
     doubts.extend(pieces.join(&api.sink, &filter, |joined| found.add_joined(joined)).await);
+    let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Ok(Json(json!({
         "columns": columns(true),
         "stopped_by": (has_more || found.count > RECORDS_SHOWN).then_some("count"),
-        "rows": Vec::from_iter(found.rows.into_values().rev()),
+        "rows": rows,
+        "words": words,
         "as_of": position_us.map(|time_us| Value::Time(time_us as i64)),
         "doubts": doubts,
     })))
@@ -161,19 +168,17 @@ fn columns(is_joined: bool) -> Vec<&'static str> {
 }
 
 /// The rows that were seen last, of those that a search has found.
+#[derive(Default)]
 struct Latest {
-    values: fn(&Record, &Labels) -> Vec<Value>,
+    /// The nodes still hold them.
+    is_held: bool,
     /// By `last_seen`, and then in the order of finding.
-    rows: BTreeMap<(u64, usize), Vec<Value>>,
+    rows: BTreeMap<(u64, usize), (Vec<Value>, Explanation)>,
     count: usize,
     problems: Vec<Problem>,
 }
 
 impl Latest {
-    fn new(values: fn(&Record, &Labels) -> Vec<Value>) -> Latest {
-        Latest { values, rows: BTreeMap::new(), count: 0, problems: Vec::new() }
-    }
-
     fn add_joined(&mut self, found: Joined) -> ControlFlow<()> {
         self.add(&found.record, found.labels, Some(found.pieces));
         ControlFlow::Continue(())
@@ -209,12 +214,22 @@ impl Latest {
         if self.count <= RECORDS_SHOWN
             || self.rows.first_entry().filter(|row| *row.key() < key).map(|row| row.remove()).is_some()
         {
-            let mut row = (self.values)(record, labels);
+            let mut row = shown_values(record, labels, self.is_held);
             row.push(Value::Text(community_id(record.client, record.server)));
             row.extend(pieces.map(|pieces| Value::Number(pieces as i64)));
-            self.rows.insert(key, row);
+            self.rows.insert(key, (row, Explanation::of(record, labels, self.is_held)));
         }
     }
+}
+
+/// Lets an `address` have a port, as the pages show it.
+fn with_endpoints(mut parameters: Parameters) -> Parameters {
+    for (name, value) in &mut parameters.0 {
+        if name == "address" && value.parse::<SocketAddr>().is_ok() {
+            *name = "endpoint".into();
+        }
+    }
+    parameters
 }
 
 /// Reads `name=value` as `--name=value`, and `name` alone as `--name`.

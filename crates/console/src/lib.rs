@@ -5,6 +5,7 @@ mod api;
 mod assets;
 mod metrics;
 mod period;
+mod users;
 
 use std::convert::Infallible;
 use std::io;
@@ -12,6 +13,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Router;
+pub use axum::http::HeaderName;
 use crosstap_connections::Survey;
 use crosstap_report::RecordFilter;
 use crosstap_sink::Sink;
@@ -33,6 +35,8 @@ pub struct Options {
     pub listen: SocketAddr,
     /// Without one, the console's address holds a random token.
     pub password: Option<String>,
+    /// Where a login proxy names the user. It needs a password.
+    pub user_header: Option<HeaderName>,
     pub status: Option<StatusSource>,
     pub open: Option<OpenSource>,
 }
@@ -43,6 +47,10 @@ pub enum ConsoleError {
     Exposed(SocketAddr),
     #[error("the console's password must have at least {MIN_PASSWORD_CHARS} characters")]
     WeakPassword,
+    #[error(
+        "anybody can send a header, so --user-header needs --password-file, with a password that the proxy sends"
+    )]
+    UnprovenProxy,
     #[error("the console cannot listen on {0}: {1}")]
     Listen(SocketAddr, io::Error),
 }
@@ -58,8 +66,9 @@ pub struct Console {
 
 impl Console {
     pub async fn bind(options: Options) -> Result<Console, ConsoleError> {
-        let Options { sink, listen, password, status, open } = options;
+        let Options { sink, listen, password, user_header, status, open } = options;
         match &password {
+            None if user_header.is_some() => return Err(ConsoleError::UnprovenProxy),
             None if !listen.ip().is_loopback() => return Err(ConsoleError::Exposed(listen)),
             Some(password) if password.chars().count() < MIN_PASSWORD_CHARS => {
                 return Err(ConsoleError::WeakPassword);
@@ -71,8 +80,11 @@ impl Console {
         let address = listener.local_addr().map_err(|error| ConsoleError::Listen(listen, error))?;
         let secret = password.map_or_else(Secret::random_token, Secret::Password);
         let root = secret.root();
-        let mut router =
-            metrics::routes(sink.clone()).merge(api::routes(sink, status, open)).merge(assets::routes());
+        let mut pages = api::routes(sink.clone(), status, open).merge(assets::routes());
+        if let Some(header) = user_header {
+            pages = pages.layer(axum::middleware::from_fn_with_state(header, users::log_look_ups));
+        }
+        let mut router = metrics::routes(sink).merge(pages);
         if root != "/" {
             router = Router::new().nest(&root, router);
         }

@@ -3,11 +3,14 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crosstap_export::TapHealth;
 use crosstap_export::layout::{MINUTE_US, minute_of};
 use crosstap_report::{ReportError, TimeRange};
 
 /// A running cluster's latest minute ended less than this many minutes ago.
 const SILENT_MINUTES: u64 = 2;
+/// Its latest sample is younger than this. The page asks every 10 s, and so warns within 30.
+const OLD_US: u64 = 2 * TapHealth::INTERVAL_US;
 
 /// The times in the page's address.
 #[derive(clap::Args)]
@@ -26,8 +29,6 @@ pub struct Shown {
     pub minutes: Option<Range<u64>>,
     /// The same without those that live taps are still filling.
     pub finished: Option<Range<u64>>,
-    /// How long ago the sink's latest minute ended, if a running cluster would have written another.
-    pub silent_minutes: Option<u64>,
 }
 
 impl Period {
@@ -47,14 +48,16 @@ impl Period {
         let is_live =
             self.time.to_us.is_none() && latest_us.is_some_and(|us| filling.contains(&minute_of(us)));
         let finished = minutes.clone().map(|all| if is_live { all.start..filling.start } else { all });
-        Ok(Shown {
-            minutes,
-            finished: finished.filter(|minutes| !minutes.is_empty()),
-            silent_minutes: end_us
-                .map(|us| now.saturating_sub(minute_of(us)))
-                .filter(|&age| age >= SILENT_MINUTES),
-        })
+        Ok(Shown { minutes, finished: finished.filter(|minutes| !minutes.is_empty()) })
     }
+}
+
+/// How old the sink's newest data is, if a running cluster would have written more since.
+pub fn silent_seconds(reached_us: u64, now_us: u64) -> Option<u64> {
+    now_us
+        .checked_sub(reached_us)
+        .filter(|&age_us| age_us > OLD_US)
+        .map(|age_us| Duration::from_micros(age_us).as_secs())
 }
 
 #[cfg(test)]
@@ -68,14 +71,14 @@ mod tests {
 
     #[test]
     fn a_pin_leaves_out_the_minutes_that_are_still_being_filled() {
-        let live = Shown { minutes: Some(941..1001), finished: Some(941..999), silent_minutes: None };
+        let live = Shown { minutes: Some(941..1001), finished: Some(941..999) };
         assert_eq!(last_hour(1000, 1000), live);
     }
 
     #[test]
     fn a_sink_that_has_stopped_growing_is_finished_and_says_how_old_it_is() {
-        let old = Shown { minutes: Some(941..1001), finished: Some(941..1001), silent_minutes: Some(4) };
+        let old = Shown { minutes: Some(941..1001), finished: Some(941..1001) };
         assert_eq!(last_hour(1000, 1005), old);
-        assert_eq!(last_hour(1000, 1002).silent_minutes, None);
+        assert_eq!([0, 19, 26].map(|now| silent_seconds(5_000_000, now * 1_000_000)), [None, None, Some(21)]);
     }
 }

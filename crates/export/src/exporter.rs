@@ -74,7 +74,7 @@ impl Exporter {
     pub fn set_labels(&mut self, labels: Arc<Labels>) {
         self.batches.drain(&mut self.writer);
         // The summaries' rows are keyed by numbers that only the present labels explain.
-        self.writer.summariser.encode(&self.writer.labels);
+        self.writer.summariser.encode_all(&self.writer.labels);
         self.writer.labels = labels;
     }
 

@@ -19,7 +19,7 @@ pub mod summary;
 pub use exporter::{Chunk, ExportFile, Exporter, seal};
 pub use footer::Footer;
 pub use labels::Labels;
-pub use prefixes::{PrefixError, PrefixGroups, parse_prefix};
+pub use prefixes::{AutonomousSystems, PrefixError, PrefixGroups, parse_prefix};
 pub use problem::{FormatError, Problem};
 pub use reader::{RecordFile, decode_records};
 pub use summary::{TapHealth, health_file};

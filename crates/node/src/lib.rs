@@ -1,5 +1,6 @@
 //! Runs a node: sockets, disks and threads around the cluster logic.
 
+mod address_lists;
 mod admin;
 mod connections;
 mod copies;
@@ -37,6 +38,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+pub use address_lists::AddressLists;
 use anyhow::Context;
 use copies::Peers;
 use crosstap_cluster::node::{Input, Node};
@@ -69,7 +71,9 @@ use tokio::sync::mpsc;
 
 pub struct NodeOptions {
     pub config: Config,
+    /// What `lists` held at the start.
     pub groups: PrefixGroups,
+    pub lists: AddressLists,
     pub name: String,
     pub data_dir: PathBuf,
     /// Where to listen, if not on the node's address in the configuration.
@@ -189,6 +193,8 @@ async fn join_and_serve(
     services.workers.get_or_init(|| workers.clone());
     tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
     tokio::spawn(left_sinks::watch(name.clone(), marker_name(&hash_key), consensus.state()));
+    let to_node = services.node.clone();
+    tokio::spawn(options.lists.clone().watch(move |groups| to_node.input(Input::Groups(groups))));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
     let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone());
     let mut driver = Driver {

@@ -66,8 +66,32 @@ pub struct Opening {
     pub path: Path,
     pub handshake_rtt_us: Option<u32>,
     pub rtt_min_us: Option<u32>,
+    pub sides: Sides,
     /// It is `one_way` so far, and the taps may yet see its other side, which may only have been silent.
     pub may_be_two_way: bool,
+}
+
+/// The shortest round trips from the taps to each endpoint, as in the record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Sides {
+    pub client_us: Option<i32>,
+    pub server_us: Option<i32>,
+    pub mixes_clocks: bool,
+}
+
+impl Sides {
+    /// A handshake that has not succeeded has none.
+    #[inline]
+    fn of(record: &Record) -> Sides {
+        if record.handshake.is_attempt() {
+            return Sides::default();
+        }
+        Sides {
+            client_us: record.client_rtt_us,
+            server_us: record.server_rtt_us,
+            mixes_clocks: record.rtt_mixes_clocks == Some(true),
+        }
+    }
 }
 
 impl Opening {
@@ -75,7 +99,8 @@ impl Opening {
     #[inline]
     pub fn of(record: &Record) -> Option<Opening> {
         let Record { handshake, path, handshake_rtt_us, rtt_min_us, .. } = *record;
-        let opening = Opening { handshake, path, handshake_rtt_us, rtt_min_us, may_be_two_way: false };
+        let sides = Sides::of(record);
+        let opening = Opening { handshake, path, handshake_rtt_us, rtt_min_us, sides, may_be_two_way: false };
         record.resumed_from_us.is_none().then_some(opening)
     }
 
@@ -83,7 +108,14 @@ impl Opening {
     #[inline]
     pub fn untimed(handshake: Handshake, path: Path) -> Opening {
         let may_be_two_way = (handshake, path) == (Handshake::Midstream, Path::OneWay);
-        Opening { handshake, path, handshake_rtt_us: None, rtt_min_us: None, may_be_two_way }
+        Opening {
+            handshake,
+            path,
+            handshake_rtt_us: None,
+            rtt_min_us: None,
+            sides: Sides::default(),
+            may_be_two_way,
+        }
     }
 }
 

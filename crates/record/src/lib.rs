@@ -14,7 +14,7 @@ use smallvec::SmallVec;
 
 pub use bare::{Bare, BareShape, BareSide};
 pub use batch::{Closing, Output, RecordBatch};
-pub use booking::{Booking, Opening, RttTerms, Traffic};
+pub use booking::{Booking, Opening, RttTerms, Sides, Traffic};
 pub use outcome::Outcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
 

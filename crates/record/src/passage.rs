@@ -48,6 +48,9 @@ pub struct Passage {
     /// One packet's time from tap to tap, each by its own clock.
     pub delay_us: Option<i32>,
     pub fate: Fate,
+    /// Bytes that arrived and that another tap showed, but the upstream tap did not, and the same for the downstream
+    /// one. A tap between two links has them on the first.
+    pub missed_bytes: [u64; 2],
 }
 
 /// What became of the latest packets that passed the upstream tap.
@@ -70,7 +73,7 @@ impl Passage {
 
     /// Whether it changes any sum.
     pub fn is_news(&self) -> bool {
-        self.packets > 0 || self.lost != 0 || self.fate != Fate::Unknown
+        self.packets > 0 || self.lost != 0 || self.fate != Fate::Unknown || self.missed_bytes != [0; 2]
     }
 
     pub fn is_stopped(&self) -> bool {

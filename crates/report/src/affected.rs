@@ -6,6 +6,7 @@ use std::collections::HashMap;
 use std::pin::pin;
 
 use crosstap_export::layout::MINUTE_US;
+use crosstap_export::summary::PREFIX_BITS;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_sink::{Order, Sink};
@@ -16,8 +17,6 @@ use crate::measures::count;
 use crate::text::Value;
 use crate::{By, OpenPieces, Query, RecordFilter, ReportError, Table, TimeRange, find_records};
 
-/// The longest prefixes that networks route to each other, for IPv4 and for IPv6.
-const PREFIX_BITS: [u8; 2] = [24, 48];
 /// They take about 200 MB.
 const MOST_ROWS: usize = 1_000_000;
 

@@ -104,14 +104,9 @@ impl DeadLinkFinder {
         self.doubt((summary.is_abandoned || !summary.problems.is_empty()).then_some(minute..minute + 1));
         let name = |id| summary.names.get(id).unwrap_or_default().to_owned();
         self.sites.extend(summary.sites.iter().map(|(&tap, &site)| (name(tap), name(site))));
-        let has_fates = |link: &LinkStats| {
-            link.crossed_seconds | link.stopped_seconds != 0
-                || !link.stops.is_empty()
-                || link.bypassed.iter().any(|&directions| directions > 0)
-        };
-        for ((up, down), link) in summary.tables.links.rows().iter().filter(|(_, link)| has_fates(link)) {
+        for ((up, down), link) in summary.tables.links.rows().iter().filter(|(_, link)| link.has_fates()) {
             let watch = self.links.entry((name(*up), name(*down))).or_default();
-            for now_us in (minute * MINUTE_US..(minute + 1) * MINUTE_US).step_by(SECOND as usize) {
+            for now_us in telling_seconds(link).map(|second| minute * MINUTE_US + second * SECOND) {
                 watch.add_second(now_us, link, !self.unsettled_us.contains(&now_us));
             }
         }
@@ -144,6 +139,18 @@ impl DeadLinkFinder {
         found.iter_mut().for_each(|links| links.sort());
         found
     }
+}
+
+/// The seconds of a minute that can change a [`Watch`]. If nothing was stopped, those between two crossings cannot.
+fn telling_seconds(link: &LinkStats) -> impl Iterator<Item = u64> {
+    let is_calm = link.stops.is_empty() && link.stopped_seconds == 0;
+    let first = link.crossed_seconds.trailing_zeros();
+    let skipped = link
+        .crossed_seconds
+        .checked_ilog2()
+        .filter(|&last| is_calm && last > first)
+        .map_or(0..0, |last| first + 1..last);
+    (0..skipped.start).chain(skipped.end..60).map(u64::from)
 }
 
 #[derive(Default)]

@@ -12,13 +12,7 @@ impl DropSums {
     pub fn add(&mut self, summary: &Summary) {
         for ((tap, _), feeds) in summary.tables.drops.rows() {
             let sums = self.0.entry(summary.names.get(*tap).unwrap_or_default().to_owned()).or_default();
-            for (&feed, drops) in feeds {
-                let sum = sums.entry(feed).or_default();
-                sum.refused = sum.refused.saturating_add(drops.refused);
-                sum.dropped = sum.dropped.saturating_add(drops.dropped);
-                // A pipe that tells its drops late tells all since its start.
-                sum.is_told = drops.is_told;
-            }
+            feeds.iter().for_each(|(&feed, drops)| sums.entry(feed).or_default().add_later(drops));
         }
     }
 

@@ -148,8 +148,8 @@ impl<'a> View<'a> {
             return self.spell_cells(self.dead_links.last());
         }
         if self.kind != Kind::Loss
-            || !matches!(self.by, By::Total | By::Minute | By::Tap)
-            || self.query.group.is_some()
+            || !(matches!(self.by, By::Total | By::Tap) || self.by.unit().is_some())
+            || self.query.names_addresses()
         {
             return Vec::new();
         }

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use crosstap_export::layout::{MINUTE_US, SUMMARIES, minute_of};
-use crosstap_export::summary::{Summary, Wanted};
-use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, read_minute};
-use futures::{Stream, TryStreamExt, stream};
+use crosstap_export::summary::{Digest, Summary, Wanted};
+use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, Stretch, read_digest, read_minute};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 
+use crate::report::SMALLEST;
 use crate::time::now_us;
 
 /// Each holds a table of tap pairs, about 5 MB for 140 taps.
@@ -22,6 +23,46 @@ pub fn each_minute(
     stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|minute| (minute, walk))) })
         .map_ok(move |minute| async move { Ok((minute, read_minute(sink, minute, wanted).await?)) })
         .try_buffered(MINUTES_AT_ONCE)
+}
+
+/// One minute's summary, or a digest of many.
+pub struct Part {
+    pub minutes: Range<u64>,
+    pub sums: Summary,
+    /// A digest's. A minute's are in its sums.
+    events: Option<Vec<(u64, Summary)>>,
+}
+
+impl Part {
+    /// What has to be followed from minute to minute, in order.
+    pub fn events(&self) -> impl Iterator<Item = (u64, &Summary)> {
+        let own = self.events.is_none().then_some((self.minutes.start, &self.sums));
+        self.events.iter().flatten().map(|(minute, events)| (*minute, events)).chain(own)
+    }
+}
+
+/// All that the stretches hold, in order. Of a digest's sums it reads `summed` in place of `wanted`.
+pub fn each_part(
+    sink: &Sink,
+    stretches: Vec<Stretch>,
+    wanted: Wanted,
+    summed: Wanted,
+) -> impl Stream<Item = Result<Part, SinkError>> {
+    let read = move |Stretch { minutes, digest }| async move {
+        let digest = match digest {
+            Some(path) => read_digest(sink, path, summed).await?,
+            None => None,
+        };
+        Ok::<_, SinkError>(match digest {
+            Some(Digest { sums, events }) => {
+                stream::iter([Ok(Part { minutes, sums, events: Some(events) })]).boxed()
+            }
+            None => each_minute(sink, minutes, wanted)
+                .map_ok(|(minute, sums)| Part { minutes: minute..minute + 1, sums, events: None })
+                .boxed(),
+        })
+    };
+    stream::iter(stretches).map(read).buffered(MINUTES_AT_ONCE).try_flatten().boxed()
 }
 
 /// The latest minute before `minute` that has a summary, with that summary.
@@ -46,4 +87,17 @@ pub async fn latest_minute_us(sink: &Sink) -> Result<Option<u64>, SinkError> {
         }
     }
     sink.top().await.map(|_| None)
+}
+
+/// The time up to which the sink has data, given the start of its latest minute. That is the time of the leader's latest
+/// sample, or without one the minute's end.
+pub async fn reached_us(sink: &Sink, latest_us: u64) -> Result<u64, SinkError> {
+    for minute_us in [latest_us, latest_us.saturating_sub(MINUTE_US)] {
+        let summary = read_minute(sink, minute_of(minute_us), SMALLEST).await?;
+        let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
+        if let Some(time_us) = samples.map(|sample| sample.time_us).max() {
+            return Ok(time_us.max(latest_us));
+        }
+    }
+    Ok(latest_us + MINUTE_US)
 }

@@ -25,6 +25,9 @@ pub struct RecordFilter {
     #[arg(long = "address", visible_aliases = ["prefix", "ip"], value_name = "PREFIX", value_parser = parse_prefix)]
     #[serde(with = "prefixes")]
     pub addresses: Vec<IpNet>,
+    /// Either endpoint's address and port, such as 192.0.2.1:443 or [2001:db8::1]:443; may be given twice
+    #[arg(long = "endpoint", value_name = "ADDRESS:PORT")]
+    pub endpoints: Vec<SocketAddr>,
     /// Either endpoint's port
     #[arg(long)]
     pub port: Option<u16>,
@@ -102,7 +105,7 @@ impl RecordFilter {
     pub fn check(&self) -> Result<(), ReportError> {
         if self.time.is_backwards() {
             Err(ReportError::Question(query::BACKWARDS))
-        } else if self.addresses.len() > 2 {
+        } else if self.addresses.len() + self.endpoints.len() > 2 {
             Err(ReportError::Question("a connection has two endpoints, so give at most two addresses"))
         } else {
             Ok(())
@@ -118,10 +121,13 @@ impl RecordFilter {
     /// Judges by the addresses and the port alone. The order of the endpoints does not matter.
     #[inline]
     pub fn passes_endpoints(&self, endpoints: [SocketAddr; 2]) -> bool {
-        let [one, other] = endpoints.map(|endpoint| endpoint.ip().to_canonical());
-        let holds =
-            |index: usize, address| self.addresses.get(index).is_none_or(|prefix| prefix.contains(address));
-        (holds(0, &one) && holds(1, &other) || holds(0, &other) && holds(1, &one))
+        let plain = |end: &SocketAddr| (end.ip().to_canonical(), end.port());
+        let [one, other] = endpoints.each_ref().map(plain);
+        let holds = |index: usize, end: (IpAddr, u16)| match self.addresses.get(index) {
+            Some(prefix) => prefix.contains(&end.0),
+            None => self.endpoints.get(index - self.addresses.len()).is_none_or(|own| plain(own) == end),
+        };
+        (holds(0, one) && holds(1, other) || holds(0, other) && holds(1, one))
             && self.port.is_none_or(|port| endpoints.iter().any(|endpoint| endpoint.port() == port))
     }
 
@@ -157,7 +163,9 @@ impl RecordFilter {
 
     fn search(&self, file: &RecordFile, row_group: usize) -> Result<Found, FormatError> {
         let mut found = Found { is_version_1: file.footer().is_version_1(), ..Found::default() };
-        if let Some(narrowest) = self.addresses.iter().max_by_key(|prefix| prefix.prefix_len())
+        let hosts = self.endpoints.iter().map(|endpoint| IpNet::from(endpoint.ip().to_canonical()));
+        if let Some(narrowest) =
+            self.addresses.iter().copied().chain(hosts).max_by_key(|prefix| prefix.prefix_len())
             && !file.has_address(row_group, |address: &IpAddr| narrowest.contains(&address.to_canonical()))?
         {
             return Ok(found);

@@ -1,6 +1,6 @@
 //! The columns that each report works out from an aggregate.
 
-use crosstap_export::summary::{Aggregate, Mean, Undetermined};
+use crosstap_export::summary::{Aggregate, Mean, RoundTrips, Undetermined};
 use crosstap_record::{Handshake, Path};
 
 use crate::Kind;
@@ -15,7 +15,7 @@ const ASYMMETRIC_PER_OPEN: u64 = 4;
 const MOST_LEFT_OUT: u64 = 10;
 
 /// The rates and means, which say nothing once an unknown share of the traffic is gone.
-const RATES: [&str; 10] = [
+const RATES: [&str; 11] = [
     "asymmetric_pct",
     "asymmetric_min_pct",
     "asymmetric_max_pct",
@@ -26,6 +26,15 @@ const RATES: [&str; 10] = [
     "rtt_mean_us",
     "handshake_rtt_us",
     "delay_mean_us",
+    "missed_pct",
+];
+
+const PERCENTS: [u64; 3] = [50, 90, 99];
+/// End to end, on the client's side and on the server's, each for all of [`PERCENTS`].
+const PERCENTILES: [[&str; 3]; 3] = [
+    ["rtt_p50_us", "rtt_p90_us", "rtt_p99_us"],
+    ["client_rtt_p50_us", "client_rtt_p90_us", "client_rtt_p99_us"],
+    ["server_rtt_p50_us", "server_rtt_p90_us", "server_rtt_p99_us"],
 ];
 
 /// The connections that belong in a row, and that missing taps may have kept out of it. There can be any number.
@@ -38,7 +47,8 @@ pub enum Hidden {
 }
 
 pub fn forget_rates(cells: &mut Cells) {
-    cells.iter_mut().filter(|(column, _)| RATES.contains(column)).for_each(|(_, value)| *value = Value::Null);
+    let is_rate = |column: &str| RATES.contains(&column) || PERCENTILES.as_flattened().contains(&column);
+    cells.iter_mut().filter(|(column, _)| is_rate(column)).for_each(|(_, value)| *value = Value::Null);
 }
 
 /// `has_retired` says whether a tap was retired in the aggregate's time.
@@ -84,7 +94,7 @@ fn is_biased(column: &str, aggregate: &Aggregate) -> bool {
         None => aggregate.has_version_1 && connections,
     };
     match column {
-        "retransmitted_pct" | "rtt_mean_us" => packets,
+        "retransmitted_pct" | "rtt_mean_us" | "missed_pct" => packets,
         // Lone SYNs are most connections, so only the packets show that most of the answered ones are left out.
         "asymmetric_pct" | "established_pct" | "rtt_base_us" | "handshake_rtt_us" => connections || packets,
         _ => false,
@@ -124,6 +134,38 @@ pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool, hidd
     };
     cells.push(("other_taps", count(other_taps(aggregate))));
     cells
+}
+
+/// The last columns of the RTT report. Summaries before version 4 have no `round_trips`.
+pub fn percentiles(round_trips: Option<&RoundTrips>, aggregate: &Aggregate) -> Cells {
+    let (is_known, none) =
+        (!aggregate.established.is_unknown && !is_biased("rtt_mean_us", aggregate), RoundTrips::default());
+    let RoundTrips { end_to_end, client, server, on_two_clocks } =
+        round_trips.filter(|_| is_known).unwrap_or(&none);
+    let mut cells = Vec::new();
+    for (columns, times) in PERCENTILES.into_iter().zip([end_to_end, client, server]) {
+        cells.extend(
+            columns
+                .into_iter()
+                .zip(PERCENTS.map(|percent| times.percentile_us(percent).map_or(Value::Null, count))),
+        );
+    }
+    cells.push((
+        "two_clocks_pct",
+        percent(Some(*on_two_clocks), client.count().saturating_add(server.count())),
+    ));
+    cells
+}
+
+/// What a tap did not show of the bytes that arrived. `shown_elsewhere` is the part that a tap in series with it did.
+pub fn mirror_loss(aggregate: &Aggregate, shown_elsewhere: u64) -> Cells {
+    let shown_nowhere = aggregate.traffic.sum("gap_bytes").filter(|_| !aggregate.established.is_unknown);
+    let missed = shown_nowhere.map(|bytes| bytes + shown_elsewhere);
+    let passed = aggregate.traffic.sum("bytes").map_or(0, |bytes| bytes + shown_nowhere.unwrap_or(0));
+    vec![
+        ("missed_bytes", missed.map_or(Value::Null, count)),
+        ("missed_pct", percent(missed.filter(|_| !is_biased("missed_pct", aggregate)), passed)),
+    ]
 }
 
 /// Rows with more of this come first.

@@ -68,7 +68,8 @@ impl MissingTaps {
         self.add_own_minute(minute, summary);
     }
 
-    fn add_own_minute(&mut self, minute: u64, summary: &Summary) {
+    /// Takes only what a minute says of itself.
+    pub fn add_own_minute(&mut self, minute: u64, summary: &Summary) {
         let start_us = minute * MINUTE_US;
         for &((tap, _), absence) in summary.tables.absences.rows() {
             for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {

@@ -31,8 +31,8 @@ impl Moves {
         self.latest.map_or(Ok(()), |(tap, minute)| {
             let time = Value::Time((minute * MINUTE_US) as i64).for_table();
             Err(ReportError::MovedTap(format!(
-                "tap {tap} changed its site by the minute {time}, so --site cannot select its rows; \
-                 ask for a range before or after that minute, or use --by site, total or minute"
+                "tap {tap} changed its site by the minute {time}, so a site cannot select its rows; \
+                 ask for a range before or after that minute, or for rows by site, total or minute"
             )))
         })
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crosstap_export::layout::minutes_text;
 use crosstap_export::summary::{Scope, Summary, Undetermined};
 
-use crate::missing::MissingTaps;
+use crate::view::View;
 use crate::{By, Kind};
 
 /// What any tap's row shows, in any minute of a range.
@@ -13,6 +13,7 @@ use crate::{By, Kind};
 pub struct Doubts {
     has_left_out: bool,
     has_version_1: bool,
+    precedes_version_4: bool,
     /// Some connection lacks a direction that a tap may have missed, or may yet see.
     has_open_path: bool,
     /// Some handshake lacks an answer that a tap may have missed.
@@ -38,11 +39,13 @@ impl Doubts {
             let Undetermined { unanswered, half_open, one_way, no_reply } = aggregate.undetermined;
             self.has_open_path |= one_way.get() + no_reply.get() + aggregate.may_be_two_way.get() > 0;
             self.has_open_handshake |= unanswered.get() + half_open.get() > 0;
+            self.precedes_version_4 |= aggregate.established.is_unknown;
             self.has_version_1 |= aggregate.has_version_1;
         }
     }
 
-    pub fn notes(&self, kind: Kind, by: By, is_of_links: bool, missing: &MissingTaps) -> Vec<String> {
+    pub fn notes(&self, view: View, is_of_links: bool) -> Vec<String> {
+        let View { kind, by, scope, missing, .. } = view;
         let abandoned = self.abandoned.iter().map(|minutes| {
             let time = minutes_text(minutes.clone());
             format!("Some traffic of {time} was abandoned, so its counts are too low and it has no rates or means.")
@@ -88,6 +91,10 @@ impl Doubts {
             self.has_acks && is_of_links && kind.has_loss(),
             "Some minutes have summaries from before version 4. Their lost_pct is of all packets, so it is too low on a \
              link that carries many bare ACKs.",
+        );
+        note(
+            self.precedes_version_4 && (by == By::Prefix || scope == Scope::System),
+            "Some minutes have summaries from before version 4, which hold neither prefixes nor autonomous systems.",
         );
         let version_1 = match by {
             By::Server => "Some minutes have summaries of version 1, which hold no servers.",

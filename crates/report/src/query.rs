@@ -1,6 +1,9 @@
 //! What a report is asked.
 
+use std::time::Duration;
+
 use clap::ValueEnum;
+use crosstap_export::AutonomousSystems;
 use crosstap_export::summary::Scope;
 
 use crate::{ReportError, TimeRange};
@@ -36,19 +39,27 @@ pub enum By {
     /// One row
     Total,
     Minute,
+    Hour,
+    /// In UTC
+    Day,
+    /// From Monday, in UTC
+    Week,
     Tap,
     /// A tap that saw the client's packets, and one that saw the server's
     Pair,
     Site,
     /// A group of the prefix list
     Group,
+    /// An autonomous system
+    #[value(alias = "as")]
+    Asn,
     /// Two taps in series (loss, rtt and links)
     Link,
     /// The server addresses with the most loss, delay or failed handshakes. With --link, those that lost the most on it
     Server,
     /// The client addresses that lost the most on the --link
     Client,
-    /// The clients' /24 and /48 prefixes that lost the most on the --link
+    /// The servers' prefixes with the most failed handshakes. With --link, the clients' /24 and /48 that lost the most on it
     Prefix,
 }
 
@@ -69,6 +80,9 @@ pub struct Query {
     /// Only connections with an endpoint in this prefix group
     #[arg(long, value_name = "NAME")]
     pub group: Option<String>,
+    /// Only connections with an endpoint in this autonomous system
+    #[arg(long, value_name = "NUMBER", value_parser = AutonomousSystems::parse_number)]
+    pub asn: Option<u32>,
     /// Only the way between two taps in series (loss, rtt and links)
     #[arg(long, value_name = "UPSTREAM>DOWNSTREAM", value_parser = parse_link)]
     pub link: Option<String>,
@@ -77,6 +91,9 @@ pub struct Query {
     /// Only connections whose handshake neither failed nor was refused
     #[arg(long)]
     pub established: bool,
+    /// Add each row's main figures from so much earlier, such as 1d or 7d. Needs --from
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration)]
+    pub compare: Option<Duration>,
     /// Only the first N rows
     #[arg(long, value_name = "N")]
     pub limit: Option<usize>,
@@ -88,52 +105,76 @@ impl Query {
         self.link.is_some() && matches!(self.by, Some(By::Client | By::Server | By::Prefix))
     }
 
+    /// Whether it is narrowed to a prefix group or an autonomous system.
+    pub(crate) fn names_addresses(&self) -> bool {
+        self.group.is_some() || self.asn.is_some()
+    }
+
     /// The kind of rows, and the summaries' table that they come from.
     pub(crate) fn plan(&self, kind: Kind) -> Result<(By, Scope), ReportError> {
         let refuse = |problem| Err(ReportError::Question(problem));
         let by = self.by.unwrap_or(match kind {
             Kind::Links => By::Link,
             _ if self.group.is_some() => By::Group,
+            _ if self.asn.is_some() => By::Asn,
             _ if self.link.is_some() => By::Link,
             Kind::Asymmetry => By::Pair,
             _ => By::Tap,
         });
-        let is_narrowed = self.tap.is_some() || self.site.is_some() || self.group.is_some();
+        let is_narrowed = self.tap.is_some() || self.site.is_some() || self.names_addresses();
         if self.time.is_backwards() {
             return refuse(BACKWARDS);
+        } else if self.group.is_some() && self.asn.is_some() {
+            return refuse("autonomous systems are not counted by group; leave out one or the other");
         } else if matches!(kind, Kind::Taps | Kind::Gaps) && by != By::Tap {
-            return refuse("this report has its rows by tap, so it takes none of --by, --group and --link");
+            return refuse(
+                "this report has its rows by tap, so it takes none of --by, --group, --asn and --link",
+            );
         } else if (by == By::Link || self.link.is_some()) && !(kind.has_loss() || kind == Kind::Rtt) {
             return refuse("besides the links report, only the loss and rtt reports know links");
         } else if self.link.is_some() && is_narrowed {
             return refuse(
-                "one link cannot be narrowed to a tap, a site or a group; leave out either the link or those",
+                "one link cannot be narrowed to a tap, a site, a group or an autonomous system; leave out either the link or those",
             );
-        } else if self.link.is_some() && matches!(by, By::Tap | By::Pair | By::Site | By::Group) {
-            return refuse("--link goes with --by link, total, minute, client, server or prefix");
+        } else if self.link.is_some() && matches!(by, By::Tap | By::Pair | By::Site | By::Group | By::Asn) {
+            return refuse(
+                "--link goes with --by link, total, minute, hour, day, week, client, server or prefix",
+            );
         } else if self.ranks_addresses() && kind == Kind::Rtt {
             return refuse(
                 "a record names a link only for its loss, so only the loss and links reports rank a link's addresses",
             );
+        } else if (self.ranks_addresses() || kind == Kind::Gaps) && self.compare.is_some() {
+            return refuse("gaps and a link's addresses cannot be compared with an earlier period");
         } else if self.link.is_none()
-            && (matches!(by, By::Client | By::Prefix) || kind == Kind::Links && by != By::Link)
+            && (by == By::Client
+                || by == By::Prefix && kind != Kind::Handshakes
+                || kind == Kind::Links && by != By::Link)
         {
             return refuse("these rows are of one link, so name it with --link");
-        } else if by == By::Link && self.group.is_some() {
-            return refuse("links are not counted by prefix group; leave out the group");
+        } else if by == By::Link && self.names_addresses() {
+            return refuse("links are not counted by prefix group or autonomous system; leave that out");
         } else if by == By::Server && kind == Kind::Asymmetry {
             return refuse("only the loss, rtt and handshakes reports have rows by server");
-        } else if by == By::Server && is_narrowed {
+        } else if matches!(by, By::Server | By::Prefix) && is_narrowed {
             return refuse("summaries do not split servers by tap, site or group; ask the records instead");
         }
-        let scope = match (by, self.tap.is_some(), self.site.is_some(), self.group.is_some()) {
-            (By::Total | By::Minute, false, false, false)
-            | (By::Link | By::Server | By::Client | By::Prefix, _, _, false) => Scope::Total,
-            (By::Total | By::Minute, true, _, false) | (By::Tap, _, _, false) => Scope::Tap,
-            (By::Total | By::Minute, false, true, false) | (By::Site, false, _, false) => Scope::Site,
-            (By::Total | By::Minute, false, false, true) | (By::Group, false, false, _) => Scope::Group,
-            (By::Pair, _, _, false) => Scope::Pair,
-            (By::Site, true, _, false) => return refuse("--tap cannot narrow a site's row; use --by tap"),
+        let rows = if by.unit().is_some() { By::Total } else { by };
+        let addresses = self.group.as_ref().map(|_| Scope::Group).or(self.asn.map(|_| Scope::System));
+        let scope = match (rows, self.tap.is_some(), self.site.is_some(), addresses) {
+            (By::Total, false, false, _) => addresses.unwrap_or(Scope::Total),
+            (By::Link | By::Server | By::Client | By::Prefix, _, _, None) => Scope::Total,
+            (By::Total, true, _, None) | (By::Tap, _, _, None) => Scope::Tap,
+            (By::Total, false, true, None) | (By::Site, false, _, None) => Scope::Site,
+            (By::Group, false, false, None | Some(Scope::Group)) => Scope::Group,
+            (By::Asn, false, false, None | Some(Scope::System)) => Scope::System,
+            (By::Pair, _, _, None) => Scope::Pair,
+            (By::Site, true, _, None) => return refuse("--tap cannot narrow a site's row; use --by tap"),
+            _ if by == By::Asn || self.asn.is_some() => {
+                return refuse(
+                    "autonomous systems are not counted by tap, site or group; leave out one or the other",
+                );
+            }
             _ => {
                 return refuse(
                     "prefix groups are not counted by tap or site; leave out either the group or those, or ask the records",

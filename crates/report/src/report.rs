@@ -5,17 +5,18 @@ use std::ops::Range;
 use crosstap_export::Problem;
 use crosstap_export::layout::{MINUTE_US, minutes_text};
 use crosstap_export::summary::{Absence, Aggregate, NO_NAME, Scope, Summary, Wanted};
-use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
+use crosstap_sink::{Findings, Sink, SinkError, Source, Stretch, inspect, read_minute, stretches};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
+use crate::compare::Earlier;
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::Feeds;
-use crate::measures::{Cells, forget_rates};
+use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
 use crate::moves::Moves;
 use crate::notes::Doubts;
-use crate::text::Value;
 use crate::time::now_us;
+use crate::time_rows::TimeRows;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
 use crate::{By, Kind, Query, StillOpen, Table, affected, load};
@@ -54,10 +55,14 @@ pub async fn report_with_open(
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
     let blank = View { summary, kind, by, scope, query, missing, dead_links: &[], doubted_links: &[] };
+    let earlier = Earlier::of(query, by)?;
     let mut table = match query.ranked_connections() {
         Some(filter) => affected::rank(sink, filter, by, query.limit.unwrap_or(usize::MAX), open).await?,
         None => tabulate(sink, blank).await?,
     };
+    if let Some(earlier) = &earlier {
+        earlier.join(&mut table, tabulate(sink, View { query: &earlier.query, ..blank }).await?, query.limit);
+    }
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
 }
@@ -68,7 +73,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let is_of_links = by == By::Link || query.link.is_some();
     let names_dead_links = is_of_links || matches!(kind, Kind::Loss | Kind::Handshakes);
     let links = names_dead_links || kind == Kind::Taps;
-    let wanted = Wanted { scope: Some(scope), links, servers: by == By::Server };
+    let wanted = Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix) };
+    let unit = by.unit();
     let range = query.time.minutes();
     let looked_back = range.start.saturating_sub(LOOK_BACK_MINUTES)..range.start;
     let mut finder = DeadLinkFinder::at(now_us());
@@ -89,39 +95,46 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let mut feeds = Feeds::after(before.as_ref(), range.start * MINUTE_US);
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
-    let mut worst_minutes = (kind == Kind::Links && by != By::Minute).then(WorstMinutes::default);
+    let mut worst_minutes = (kind == Kind::Links && unit.is_none()).then(WorstMinutes::default);
     let mut missing = MissingTaps::within(range.clone());
-    let (mut rows, mut ends_with_traffic, mut last_minute) = (Vec::new(), false, 0);
-    let read = load::each_minute(sink, range.clone(), wanted).err_into().try_for_each(|(minute, mut summary)| {
+    let (mut ends_with_traffic, mut last_minute) = (false, 0);
+    let mut time_rows = unit.map(|unit| TimeRows::new(unit, blank));
+    let stretches = stretches(sink, range.clone(), unit.map_or(u64::MAX, |unit| unit.minutes)).await?;
+    // A digest has what shows dead links apart from the links' sums, which are many.
+    let sums_links = is_of_links || (unit.is_none() && matches!(kind, Kind::Loss | Kind::Taps));
+    let parts = load::each_part(sink, stretches.clone(), wanted, Wanted { links: sums_links, ..wanted });
+    let read = parts.err_into().try_for_each(|mut part| {
         // Links have only ever held established connections.
-        if query.established && !is_of_links && !summary.keep_established() {
+        if query.established && !is_of_links && !part.sums.keep_established() {
             return std::future::ready(Err(ReportError::Question(
                 "summaries before version 4 do not tell established connections apart; ask for a later range, or the records",
             )));
         }
-        ends_with_traffic = minute + 1 == range.end && has_traffic(&summary);
-        last_minute = minute;
-        missing.add(minute, &summary);
-        doubts.add(minute, &summary);
-        if kind == Kind::Taps {
-            feeds.add(minute, &summary);
+        ends_with_traffic = part.minutes.start + 1 == range.end && has_traffic(&part.sums);
+        for (minute, events) in part.events() {
+            last_minute = minute;
+            missing.add(minute, events);
+            if kind == Kind::Taps {
+                feeds.add(minute, events);
+            }
+            worst_minutes.iter_mut().for_each(|worst| worst.add(minute, events));
+            if names_dead_links {
+                finder.add(minute, events);
+            }
         }
-        worst_minutes.iter_mut().for_each(|worst| worst.add(minute, &summary));
-        site_of_taps.inspect(|site| moves.add(site, minute, &summary));
-        if names_dead_links {
-            finder.add(minute, &summary);
-        }
-        if by == By::Minute {
-            rows.push(MinuteRow::of(minute, View { summary: &summary, ..blank }));
-            all.problems.extend(summary.problems);
+        doubts.add(part.minutes.start, &part.sums);
+        site_of_taps.inspect(|site| moves.add(site, part.minutes.start, &part.sums));
+        if let Some(time_rows) = &mut time_rows {
+            all.problems.append(&mut part.sums.problems);
+            time_rows.add(part);
         } else {
             // The samples would grow with the range.
-            (summary.tables.health, summary.tables.drops) = Default::default();
-            all.merge(&summary);
+            (part.sums.tables.health, part.sums.tables.drops) = Default::default();
+            all.merge(&part.sums);
         }
         std::future::ready(Ok(()))
     });
-    let ((), found) = futures::try_join!(read, inspect(sink, range.clone(), Source::Summaries).err_into())?;
+    let ((), found) = futures::try_join!(read, inspect_undigested(sink, &stretches).err_into())?;
     moves.check()?;
     if !ends_with_traffic {
         look_ahead(sink, range.end, &mut missing).await?;
@@ -150,22 +163,14 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let [dead_links, doubted_links] = &finder.finish(query);
     let view = View { summary: &all, missing: &missing, dead_links, doubted_links, ..blank };
     let nothing = Aggregate::default();
-    let (mut header, mut rows) = match (kind, by) {
-        (Kind::Gaps, _) => (MissingTaps::blank_row(), missing.rows(query)),
-        (Kind::Taps, _) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
-        (_, By::Minute) => {
-            let rows = rows.into_iter().map(|row| row.finish(view));
-            (
-                MinuteRow::of(0, blank).finish(blank).0,
-                rows.filter_map(|(cells, is_shown)| is_shown.then_some(cells)).collect(),
-            )
-        }
+    let (mut header, mut rows) = match (kind, by, time_rows) {
+        (Kind::Gaps, ..) => (MissingTaps::blank_row(), missing.rows(query)),
+        (Kind::Taps, ..) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
+        (.., Some(time_rows)) => time_rows.finish(view),
         _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
-        (_, By::Server) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
-        _ => (
-            [blank.aggregate_row(NO_KEY, &nothing, &[]), blank.dead_link_cells(None)].concat(),
-            view.aggregate_rows(),
-        ),
+        (_, By::Server, _) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
+        (_, By::Prefix, _) => view.victim_rows(),
+        _ => (blank.place_row(NO_KEY, &nothing, &[]), view.aggregate_rows()),
     };
     rows.truncate(query.limit.unwrap_or(usize::MAX));
     if let Some(worst) = &worst_minutes {
@@ -174,21 +179,26 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     if all.is_abandoned {
         rows.iter_mut().for_each(forget_rates);
     }
-    if kind != Kind::Gaps && by != By::Minute && !is_of_links {
-        let cells = missing.cells();
-        rows.iter_mut().chain([&mut header]).for_each(|row| row.extend_from_slice(&cells));
-    }
     Ok(Table {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
-        notes: [
-            view.dead_link_notes(),
-            doubts.notes(kind, by, is_of_links, &missing),
-            earlier_doubt.into_iter().collect(),
-        ]
-        .concat(),
+        notes: [view.dead_link_notes(), doubts.notes(view, is_of_links), earlier_doubt.into_iter().collect()]
+            .concat(),
         problems,
     })
+}
+
+/// Audits the files of the stretches that have no digest. The others were audited when theirs was written.
+async fn inspect_undigested(sink: &Sink, stretches: &[Stretch]) -> Result<Findings, SinkError> {
+    let mut all = Findings::default();
+    for Stretch { minutes, digest } in stretches {
+        if digest.is_none() {
+            let found = inspect(sink, minutes.clone(), Source::Summaries).await?;
+            all.problems.extend(found.problems);
+            all.doubtful.extend(found.doubtful);
+        }
+    }
+    Ok(all)
 }
 
 /// Gives the finder the minutes before a range. What is wrong with their files is no problem of the range's.
@@ -234,48 +244,4 @@ async fn trace_gaps(sink: &Sink, missing: &mut MissingTaps) -> Result<(), SinkEr
 
 pub(crate) fn has_traffic(summary: &Summary) -> bool {
     !summary.tables.aggregates(Scope::Tap).rows().is_empty()
-}
-
-/// A minute's cells, but for the dead links, which only later minutes may show.
-struct MinuteRow {
-    start_us: u64,
-    measures: Cells,
-    /// Those that follow the dead links.
-    last: Cells,
-    /// It has traffic that passes the filters, or what is missing leaves that open.
-    is_shown: bool,
-}
-
-impl MinuteRow {
-    fn of(minute: u64, view: View) -> MinuteRow {
-        let missing = MissingTaps::in_minute(minute, view.summary);
-        let view = View { missing: &missing, ..view };
-        let mut last = missing.cells();
-        let (has_traffic, mut measures) = if view.query.link.is_some() {
-            let link = view.links().next();
-            last.extend(view.last_link_cells(link));
-            (link.is_some(), view.link_measures(link))
-        } else {
-            let aggregate = view.aggregates().next().map(|(_, aggregate)| aggregate);
-            (aggregate.is_some(), view.aggregate_row(NO_KEY, aggregate.unwrap_or(&Aggregate::default()), &[]))
-        };
-        if view.summary.is_abandoned {
-            forget_rates(&mut measures);
-        }
-        let is_shown = has_traffic || missing.has_missing() || view.summary.is_abandoned;
-        MinuteRow { start_us: minute * MINUTE_US, measures, last, is_shown }
-    }
-
-    /// Also returns whether the row is shown. `view` has the whole range's dead links.
-    fn finish(self, view: View) -> (Cells, bool) {
-        let in_minute =
-            view.dead_links.iter().filter(|dead| dead.overlaps(self.start_us, self.start_us + MINUTE_US));
-        let dead_links = &in_minute.cloned().collect::<Vec<_>>();
-        let dead = View { dead_links, ..view }.dead_link_cells(None);
-        let is_shown = self.is_shown || !(dead.is_empty() || dead_links.is_empty());
-        (
-            [vec![("minute", Value::Time(self.start_us as i64))], self.measures, dead, self.last].concat(),
-            is_shown,
-        )
-    }
 }

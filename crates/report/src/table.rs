@@ -7,8 +7,8 @@ use crosstap_export::Problem;
 use crate::text::{Format, RowPrinter, Value};
 
 /// The columns that say what a row stands for.
+const TIME_COLUMNS: [&str; 4] = ["minute", "hour", "day", "week"];
 const KEY_COLUMNS: [&str; 11] = [
-    "minute",
     "tap",
     "c2s_tap",
     "s2c_tap",
@@ -16,11 +16,12 @@ const KEY_COLUMNS: [&str; 11] = [
     "downstream_tap",
     "site",
     "group",
+    "asn",
     "server",
     "client",
     "prefix",
 ];
-/// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are minutes.
+/// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are times.
 const NOTED_COLUMNS: [&str; 3] = ["missing_from", "missing_to", "retired_taps"];
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
@@ -36,14 +37,16 @@ pub struct Table {
 impl Table {
     /// `width` is the screen's, if a table has to fit one. Only [`Format::Table`] has the notes.
     pub fn print(&self, out: impl Write, format: Format, width: Option<usize>) -> io::Result<()> {
-        let is_noted =
-            |name| NOTED_COLUMNS.contains(&name) || (name == "missing_taps" && self.columns[0] != "minute");
+        let is_noted = |name| {
+            NOTED_COLUMNS.contains(&name)
+                || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
+        };
         let shown =
             (0..self.columns.len()).filter(|&at| format != Format::Table || !is_noted(self.columns[at]));
         let columns: Vec<String> = shown.clone().map(|at| self.columns[at].to_owned()).collect();
         let mut out = io::BufWriter::new(out);
         let mut printer = RowPrinter::new(&mut out, format, columns)?;
-        printer.fit(width, self.columns.iter().take_while(|name| KEY_COLUMNS.contains(name)).count());
+        printer.fit(width, self.key_columns());
         self.rows
             .iter()
             .try_for_each(|row| printer.print(&Vec::from_iter(shown.clone().map(|at| row[at].clone()))))?;
@@ -53,6 +56,14 @@ impl Table {
             self.print_notes(&mut out, "", width)?;
         }
         out.flush()
+    }
+
+    /// How many of the first columns say what a row stands for.
+    pub(crate) fn key_columns(&self) -> usize {
+        self.columns
+            .iter()
+            .take_while(|name| TIME_COLUMNS.contains(name) || KEY_COLUMNS.contains(name))
+            .count()
     }
 
     /// Each note begins a line with `prefix`.

@@ -7,7 +7,9 @@ use crosstap_export::summary::{Aggregate, Key, Measure, NO_NAME, NameId, Scope, 
 
 use crate::dead_links::DeadLink;
 use crate::health::Feeds;
-use crate::measures::{Cells, Hidden, failed_handshakes, later_measures, measures, weight};
+use crate::measures::{
+    Cells, Hidden, failed_handshakes, later_measures, measures, mirror_loss, percentiles, weight,
+};
 use crate::missing::MissingTaps;
 use crate::text::Value;
 use crate::{By, Kind, Query, clocks};
@@ -68,22 +70,35 @@ impl<'a> View<'a> {
             Scope::Pair => self.is_wanted_tap(first) || self.is_wanted_tap(second),
             Scope::Site => self.passes(&self.query.site, first),
             Scope::Group => self.passes(&self.query.group, first),
+            Scope::System => self.query.asn.is_none_or(|asn| asn == first),
         })
     }
 
     pub fn aggregate_rows(self) -> Vec<Cells> {
         let mut aggregates: Vec<_> = self.aggregates().collect();
-        aggregates
-            .sort_by_cached_key(|(key, aggregate)| (Reverse(weight(self.kind, aggregate)), self.names(*key)));
+        let names = |key| (self.scope != Scope::System).then(|| self.names(key));
+        aggregates.sort_by_cached_key(|(key, aggregate)| {
+            (Reverse(weight(self.kind, aggregate)), names(*key), *key)
+        });
         let links: Vec<Key> = self.lossy_links().into_iter().map(|(key, _)| *key).collect();
-        let row = |(key, aggregate): &(Key, Aggregate)| {
-            [
-                self.aggregate_row(*key, aggregate, &links),
-                self.dead_link_cells(self.name(key.0).filter(|_| self.by == By::Tap)),
-            ]
-            .concat()
-        };
-        aggregates.into_iter().map(row).collect()
+        let shown = aggregates.into_iter().take(self.query.limit.unwrap_or(usize::MAX));
+        shown.map(|(key, aggregate)| self.place_row(*key, aggregate, &links)).collect()
+    }
+
+    /// All of the row of a tap, pair, site, group or autonomous system, or of the total.
+    pub fn place_row(self, key: Key, aggregate: &Aggregate, links: &[Key]) -> Cells {
+        let mut cells = self.aggregate_row(key, aggregate, links);
+        cells.extend(self.dead_link_cells(self.name(key.0).filter(|_| self.by == By::Tap)));
+        cells.extend(self.missing.cells());
+        cells.extend(self.percentile_cells(key, aggregate));
+        cells
+    }
+
+    pub fn percentile_cells(self, key: Key, aggregate: &Aggregate) -> Cells {
+        match self.kind == Kind::Rtt && !matches!(self.scope, Scope::Pair | Scope::System) {
+            true => percentiles(self.summary.tables.round_trips(self.scope, key), aggregate),
+            false => Vec::new(),
+        }
     }
 
     /// `links` are the lossy ones, worst first.
@@ -93,10 +108,12 @@ impl<'a> View<'a> {
             By::Pair => vec![("c2s_tap", self.text(first)), ("s2c_tap", self.text(second))],
             By::Site => vec![("site", self.text(first))],
             By::Group => vec![("group", self.text(first))],
-            By::Total | By::Minute | By::Link | By::Server | By::Client | By::Prefix => Vec::new(),
+            By::Asn => vec![("asn", Value::Number(first.into()))],
+            _ => Vec::new(),
         };
         cells.extend(measures(self.kind, aggregate, self.missing.has_retired()));
-        if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && self.scope != Scope::Group {
+        if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && !self.query.names_addresses()
+        {
             let own =
                 links.iter().filter(|&&(up, down)| self.by == By::Total || up == first || down == first);
             let named = own.take(LINKS_NAMED).map(|&key| self.link_name(key));
@@ -121,7 +138,7 @@ impl<'a> View<'a> {
             Scope::Site => missing.any(|(_, site)| {
                 site == first.or(self.query.site.as_deref()).filter(|site| !site.is_empty())
             }),
-            Scope::Total | Scope::Group => match missing.take(2).count() {
+            Scope::Total | Scope::Group | Scope::System => match missing.take(2).count() {
                 1 => return Hidden::AtOneTap,
                 count => count > 1,
             },
@@ -155,6 +172,7 @@ impl<'a> View<'a> {
         let mut cells = vec![("server", Value::Text(address))];
         cells.extend(self.aggregate_row(NO_KEY, aggregate, &[]));
         cells.push(("error_pct", Value::Decimal(100.0 * error)));
+        cells.extend(self.missing.cells());
         cells
     }
 
@@ -186,6 +204,9 @@ impl<'a> View<'a> {
             offset.and_then(|offset| offset.error_us).map_or(Value::Null, Value::Number),
         ));
         cells.extend(later_measures(Kind::Taps, &aggregate, false, Hidden::Nothing));
+        cells.extend(self.missing.cells());
+        let missed = self.summary.tables.missed_bytes.get((tap, NO_NAME));
+        cells.extend(mirror_loss(&aggregate, missed.map_or(0, |bytes| bytes.get())));
         cells
     }
 }

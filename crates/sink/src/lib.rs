@@ -2,6 +2,8 @@
 //! rolling summaries up. `crosstap_export` knows what is in them.
 
 mod audit;
+mod digester;
+mod digests;
 mod off_thread;
 mod records;
 mod store;
@@ -9,6 +11,8 @@ mod summaries;
 mod walk;
 
 pub use audit::{Findings, Source, audit, inspect};
+pub use digester::{Digester, digest_all};
+pub use digests::{Stretch, read_digest, stretches};
 pub use off_thread::off_thread;
 pub use records::read_records;
 pub use store::{Claim, Fingerprint, Sink, SinkError};

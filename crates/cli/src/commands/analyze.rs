@@ -60,12 +60,19 @@ pub struct Args {
     /// A list of named address prefixes for the summaries to group by
     #[arg(long, value_name = "FILE", requires = "out")]
     prefix_groups: Option<PathBuf>,
+    // Lets reports on the output have rows by autonomous system. Off, since crosstap ships no routing table. Give one
+    // if you will ask for such a report. The cost is in journal/next-questions.md.
+    /// An MMDB file or a routing table as text, for the summaries to count by autonomous system
+    #[arg(long, value_name = "FILE", requires = "out")]
+    autonomous_systems: Option<PathBuf>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     args.tunnels.apply()?;
     let settings = args.settings()?;
-    let groups = crate::prefix_list::load(args.prefix_groups.as_deref())?;
+    let groups =
+        crosstap_node::AddressLists::new(args.prefix_groups.clone(), args.autonomous_systems.clone())
+            .load()?;
     crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
     let max_skew = Duration::from_micros(settings.rules.max_skew_us);

@@ -20,7 +20,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = Config::load(&args.config)?;
     check_memory(&config)?;
     let credentials = check_credentials(&config)?;
-    let groups = crate::prefix_list::load(config.prefix_groups.as_deref())?;
+    let groups = crosstap_node::AddressLists::of(&config).load()?;
     println!("The configuration is valid: {}.", summary(&config));
     println!("sink             {}", config.sink);
     println!("shards           {}", config.shards);
@@ -40,6 +40,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     }
     if config.prefix_groups.is_some() {
         println!("prefix-groups    {} groups", groups.names().len());
+    }
+    if let Some(systems) = groups.systems() {
+        println!("autonomous-systems {} prefixes", systems.prefixes());
     }
     println!("credentials      {credentials} of {} are here", config.identities().count());
     if let Some(risk) = lopsided_votes(config.nodes.iter().map(|node| (&*node.site, node.voter))) {

@@ -2,12 +2,11 @@
 
 use anyhow::ensure;
 use crosstap_connections::{Survey, Surveyor};
-use crosstap_report::text::open_values;
 use crosstap_report::{Joined, RecordFilter};
 use crosstap_sink::Sink;
 
 use crate::arguments::ConfigFile;
-use crate::listing::Listing;
+use crate::listing::{Listed, Listing};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -29,7 +28,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_marked(&config.sink, None)?;
     let Survey { pieces, position_us, has_more, mut doubts } =
         Surveyor::new(&config)?.ask(&args.filter, limit).await?;
-    let mut rows = args.listing.start(true, open_values)?;
+    let mut rows = args.listing.start(Listed { is_joined: true, is_held: true })?;
     if limit > 0 {
         let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);
         doubts.extend(pieces.join(&sink, &args.filter, each).await);

@@ -8,7 +8,7 @@ use anstream::println;
 use anyhow::Context;
 use crosstap_config::Config;
 use crosstap_connections::Surveyor;
-use crosstap_console::{Console, OpenSource, Options, StatusSource};
+use crosstap_console::{Console, HeaderName, OpenSource, Options, StatusSource};
 use crosstap_net::AdminClient;
 use crosstap_sink::Sink;
 
@@ -29,6 +29,11 @@ pub struct Args {
     /// A file whose first line is the password, for any user name
     #[arg(long, value_name = "FILE")]
     password_file: Option<PathBuf>,
+    // Says who looked up which address. Off, since only a login proxy makes a header true, and the log then holds
+    // subscribers' addresses. Give it behind such a proxy. See journal/next-questions.md.
+    /// Take each user's name from this header of a login proxy, such as X-Forwarded-User, and log their look-ups
+    #[arg(long, value_name = "NAME")]
+    user_header: Option<HeaderName>,
 }
 
 #[tokio::main]
@@ -47,6 +52,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let console = Console::bind(Options {
         password: args.password_file.map(read_password).transpose()?,
+        user_header: args.user_header,
         sink,
         listen: args.listen,
         status: config.as_ref().map(status_source).transpose()?,
@@ -66,8 +72,14 @@ pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen = SocketAddr::from(([127, 0, 0, 1], 0));
     let (status, open) = (Some(status_source(config)?), Some(open_source(config)?));
-    let options =
-        Options { sink: Sink::open_marked(&config.sink, None)?, listen, password: None, status, open };
+    let options = Options {
+        sink: Sink::open_marked(&config.sink, None)?,
+        listen,
+        password: None,
+        user_header: None,
+        status,
+        open,
+    };
     let console = runtime.block_on(Console::bind(options))?;
     let url = console.url().to_owned();
     std::thread::spawn(move || runtime.block_on(console.serve()));

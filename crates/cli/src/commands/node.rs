@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
-use crosstap_node::NodeOptions;
+use crosstap_node::{AddressLists, NodeOptions};
 
 use crate::arguments::ConfigFile;
 use crate::process;
@@ -54,8 +54,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load()?;
     process::allow_many_files()?;
+    let mut lists = AddressLists::of(&config);
     let options = NodeOptions {
-        groups: crate::prefix_list::load(config.prefix_groups.as_deref())?,
+        groups: lists.load()?,
+        lists,
         data_dir: args.data.unwrap_or_else(|| config.dir.join("data").join(&args.name)),
         name: args.name,
         listen: args.listen,

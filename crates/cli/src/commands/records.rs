@@ -5,12 +5,11 @@ use std::time::Duration;
 
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
-use crosstap_report::text::record_values;
 use crosstap_report::{JoinLimits, Joined, RecordFilter, find_connections, find_records};
 use crosstap_sink::{Order, Sink};
 use futures::TryStreamExt;
 
-use crate::listing::Listing;
+use crate::listing::{Listed, Listing};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -40,7 +39,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let sink = Sink::open_for_reading(&args.sink).await?;
     args.filter.check()?;
-    let mut rows = args.listing.start(args.joined, record_values)?;
+    let mut rows = args.listing.start(Listed { is_joined: args.joined, is_held: false })?;
     let limit = args.listing.limit();
     let problems = if limit == 0 {
         Vec::new()

@@ -57,6 +57,11 @@ async fn answer(args: Args) -> anyhow::Result<()> {
                 "crosstap: groups come from the `prefix-groups` list that was set when the records were written"
             );
         }
+        if args.query.by == Some(By::Asn) || args.query.asn.is_some() {
+            eprintln!(
+                "crosstap: numbers come from the `autonomous-systems` table that was set when the records were written"
+            );
+        }
     }
     Ok(())
 }

@@ -9,6 +9,7 @@ use crate::object::Object;
 use crate::publish::{SinkEvent, SinkJob};
 use crate::state::{ClusterState, Command};
 use crate::worker::{Done, Job, LargeStep};
+use crosstap_export::PrefixGroups;
 use crosstap_protocol::clock::ClockSample;
 use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
@@ -33,6 +34,8 @@ pub enum Input {
     Leader(Option<NodeId>),
     /// The nodes whose votes Raft counts. Due at the start, and with each change.
     Voters(Vec<NodeId>),
+    /// The operator has changed the prefix groups or the autonomous systems.
+    Groups(PrefixGroups),
     /// The holder of the certificate of tap `name` has connected.
     TapOpened {
         link: LinkId,

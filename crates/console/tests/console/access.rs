@@ -60,6 +60,7 @@ async fn it_refuses_to_start_exposed() {
             sink,
             listen,
             password: password.map(String::from),
+            user_header: None,
             status: None,
             open: None,
         })

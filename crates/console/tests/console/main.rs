@@ -6,3 +6,4 @@ mod metrics;
 mod open;
 mod pages;
 mod server;
+mod users;

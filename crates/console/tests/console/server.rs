@@ -38,10 +38,16 @@ impl Server {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
         let listen = "127.0.0.1:0".parse().unwrap();
-        let console =
-            Console::bind(Options { sink, listen, password: password.map(String::from), status, open })
-                .await
-                .unwrap();
+        let console = Console::bind(Options {
+            sink,
+            listen,
+            password: password.map(String::from),
+            user_header: None,
+            status,
+            open,
+        })
+        .await
+        .unwrap();
         let url = console.url().to_owned();
         tokio::spawn(console.serve());
         let server = Server { url, records, dir };

@@ -1,27 +1,31 @@
 //! The operator's named groups of address prefixes.
 
 mod line;
+mod ranges;
+mod systems;
 mod table;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use icu_normalizer::ComposingNormalizerBorrowed;
 
-use self::line::AddressRange;
 pub use self::line::parse_prefix;
+use self::ranges::{AddressMap, Entry};
+pub use self::systems::AutonomousSystems;
 use self::table::Columns;
 
 /// Every group is a row in every summary file, so their number is limited.
 const MAX_GROUPS: usize = 10_000;
 
-/// Maps an address to the group of the smallest prefix or range that holds it.
+/// Maps an address to the group of the smallest prefix or range that holds it, and perhaps to its autonomous system.
 #[derive(Clone, Debug, Default)]
 pub struct PrefixGroups {
     names: Vec<String>,
-    v4: Ranges,
-    v6: Ranges,
+    groups: Arc<AddressMap>,
+    systems: Option<Arc<AutonomousSystems>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -31,16 +35,10 @@ pub struct PrefixError {
     problem: String,
 }
 
-struct Entry {
-    block: AddressRange,
-    group: u16,
-    line: usize,
-}
-
 impl PrefixGroups {
     /// Reads lines of `PREFIX NAME`, as `docs/reports.md` describes them.
     pub fn parse(text: &str) -> Result<PrefixGroups, PrefixError> {
-        let mut groups = BTreeMap::<String, u16>::new();
+        let mut groups = BTreeMap::<String, u32>::new();
         // Ascending, and outermost first.
         let mut blocks = BTreeMap::<(IpAddr, Reverse<IpAddr>), Entry>::new();
         let (mut names, mut columns) = (Vec::new(), None::<Columns>);
@@ -71,21 +69,22 @@ impl PrefixGroups {
                 .map_err(fail)?;
             let group = *groups.entry(name.clone()).or_insert_with(|| {
                 names.push(name);
-                names.len() as u16 - 1
+                names.len() as u32 - 1
             });
             if names.len() > MAX_GROUPS {
                 return Err(fail(format!("there are more than {MAX_GROUPS} groups")));
             }
-            let earlier =
-                blocks.entry((block.first, Reverse(block.last))).or_insert(Entry { block, group, line });
-            if earlier.group != group {
-                let name = &names[usize::from(earlier.group)];
+            let earlier = blocks.entry((block.first, Reverse(block.last))).or_insert(Entry {
+                block,
+                value: group,
+                line,
+            });
+            if earlier.value != group {
+                let name = &names[earlier.value as usize];
                 return Err(fail(format!("line {} already puts {block} in group {name:?}", earlier.line)));
             }
         }
-        let family =
-            |v4: bool| Ranges::new(blocks.values().filter(|entry| entry.block.first.is_ipv4() == v4));
-        Ok(PrefixGroups { v4: family(true)?, v6: family(false)?, names })
+        Ok(PrefixGroups { groups: Arc::new(AddressMap::new(blocks.values())?), names, systems: None })
     }
 
     /// The groups' names, by index.
@@ -95,54 +94,20 @@ impl PrefixGroups {
 
     /// The index of the group that `address` belongs to.
     pub fn group_of(&self, address: IpAddr) -> Option<u16> {
-        let address = address.to_canonical();
-        let ranges = if address.is_ipv4() { &self.v4 } else { &self.v6 };
-        let address = number(address);
-        let after = ranges.starts.partition_point(|&start| start <= address);
-        ranges.groups[after.checked_sub(1)?]
-    }
-}
-
-fn number(address: IpAddr) -> u128 {
-    match address {
-        IpAddr::V4(address) => address.to_bits().into(),
-        IpAddr::V6(address) => address.to_bits(),
-    }
-}
-
-/// Nested blocks flattened into ranges. Where starts are equal, the last one holds.
-#[derive(Clone, Debug, Default)]
-struct Ranges {
-    starts: Vec<u128>,
-    groups: Vec<Option<u16>>,
-}
-
-impl Ranges {
-    /// `entries` are ascending and outermost first.
-    fn new<'a>(entries: impl Iterator<Item = &'a Entry>) -> Result<Ranges, PrefixError> {
-        let mut ranges = Ranges::default();
-        let mut enclosing = Vec::new();
-        for entry in entries {
-            let first = number(entry.block.first);
-            ranges.close_before(first, &mut enclosing);
-            if let Some(&outer) = enclosing.last().filter(|outer| outer.block.last < entry.block.last) {
-                let [earlier, later] = if outer.line < entry.line { [outer, entry] } else { [entry, outer] };
-                let problem =
-                    format!("{} partly overlaps line {}; one must hold the other", later.block, earlier.line);
-                return Err(PrefixError { line: later.line, problem });
-            }
-            ranges.starts.push(first);
-            ranges.groups.push(Some(entry.group));
-            enclosing.push(entry);
-        }
-        ranges.close_before(u128::MAX, &mut enclosing);
-        Ok(ranges)
+        self.groups.get(address).map(|group| group as u16)
     }
 
-    fn close_before(&mut self, address: u128, enclosing: &mut Vec<&Entry>) {
-        while let Some(closed) = enclosing.pop_if(|entry| number(entry.block.last) < address) {
-            self.starts.push(number(closed.block.last) + 1);
-            self.groups.push(enclosing.last().map(|entry| entry.group));
-        }
+    /// The indexes of the groups that hold an end of a connection.
+    #[inline]
+    pub(crate) fn of_either(&self, ends: [IpAddr; 2]) -> impl Iterator<Item = u32> {
+        self.groups.of_either(ends)
+    }
+
+    pub fn with_systems(self, systems: AutonomousSystems) -> PrefixGroups {
+        PrefixGroups { systems: Some(Arc::new(systems)), ..self }
+    }
+
+    pub fn systems(&self) -> Option<&AutonomousSystems> {
+        self.systems.as_deref()
     }
 }

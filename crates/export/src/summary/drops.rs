@@ -20,6 +20,16 @@ pub struct Drops {
     pub is_told: bool,
 }
 
+impl Drops {
+    /// Adds what the feed lost in a later minute.
+    pub fn add_later(&mut self, later: &Drops) {
+        self.refused = self.refused.saturating_add(later.refused);
+        self.dropped = self.dropped.saturating_add(later.dropped);
+        // A pipe that tells its drops late tells all since its start.
+        self.is_told = later.is_told;
+    }
+}
+
 impl Merge for Drops {
     fn merge(&mut self, other: &Drops) {
         self.refused = self.refused.max(other.refused);

@@ -33,12 +33,22 @@ struct FileBody<'a> {
     absences: &'a [u8],
     /// Version 2 has one more table after it, which is not read.
     servers: &'a [u8],
-    /// It follows the others since version 4.
     #[serde(skip)]
-    drops: &'a [u8],
+    later: LaterTables<'a>,
     /// Says how to read the rows.
     #[serde(skip)]
     version: u8,
+}
+
+/// The tables that follow the others since version 4.
+#[derive(Default, Serialize, Deserialize)]
+struct LaterTables<'a> {
+    drops: &'a [u8],
+    round_trips: [&'a [u8]; SCOPES],
+    victims: &'a [u8],
+    missed_bytes: &'a [u8],
+    /// A number stands in place of each key. It can have 100,000 rows, mostly of zeros, so it is compressed with zstd.
+    systems: &'a [u8],
 }
 
 /// A row that version 4 stores as version 3 did, with more after it.
@@ -212,12 +222,13 @@ impl Summary {
         for (place, correction_us) in contents.clock_corrections_us {
             self.clock_corrections_us.insert(own_key((place, 0), &ids)?.0, correction_us);
         }
+        let is_wanted = |scope| wanted.scope.is_none_or(|wanted| wanted as usize == scope);
         let add_aggregates = |table: &mut Table<Aggregate>, rows| match contents.version {
             1 => add_rows_as(table, rows, &ids, <AggregateV1>::into),
             version => add_extended_rows(table, rows, &ids, version),
         };
         for (scope, (table, rows)) in self.tables.aggregates.iter_mut().zip(contents.aggregates).enumerate() {
-            if wanted.scope.is_none_or(|wanted| wanted as usize == scope) || scope == Scope::Tap as usize {
+            if is_wanted(scope) || scope == Scope::Tap as usize {
                 add_aggregates(table, rows)?;
             }
         }
@@ -230,7 +241,18 @@ impl Summary {
             }
         }
         add_rows(&mut self.tables.health, contents.health, &ids)?;
-        add_rows(&mut self.tables.drops, contents.drops, &ids)?;
+        add_rows(&mut self.tables.missed_bytes, contents.later.missed_bytes, &ids)?;
+        add_rows(&mut self.tables.drops, contents.later.drops, &ids)?;
+        for (scope, (table, rows)) in
+            self.tables.round_trips.iter_mut().zip(contents.later.round_trips).enumerate()
+        {
+            if is_wanted(scope) {
+                add_rows(table, rows, &ids)?;
+            }
+        }
+        if is_wanted(Scope::System as usize) {
+            add_systems(&mut self.tables.systems, contents.later.systems)?;
+        }
         if contents.version > 2 {
             add_rows(&mut self.tables.absences, contents.absences, &ids)?;
         } else {
@@ -245,6 +267,9 @@ impl Summary {
         if wanted.servers {
             self.tables.servers.add_encoded(contents.servers).map_err(FormatError::damaged)?;
         }
+        if wanted.servers && contents.version > 3 {
+            self.tables.victims.add_encoded(contents.later.victims).map_err(FormatError::damaged)?;
+        }
         Ok(())
     }
 }
@@ -256,7 +281,7 @@ pub(super) fn encode_labelled(tables: &Tables, labels: &Labels) -> Vec<u8> {
 }
 
 /// Writes only the names that the tables use.
-fn encode(
+pub(super) fn encode(
     tables: &Tables,
     names: &Names,
     site_of: impl Fn(NameId) -> Option<NameId>,
@@ -269,6 +294,8 @@ fn encode(
     let health = encode_rows(&tables.health, &mut used, |_| ());
     let absences = encode_rows(&tables.absences, &mut used, |_| ());
     let drops = encode_rows(&tables.drops, &mut used, |_| ());
+    let missed_bytes = encode_rows(&tables.missed_bytes, &mut used, |_| ());
+    let round_trips = tables.round_trips.each_ref().map(|table| encode_rows(table, &mut used, |_| ()));
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
@@ -283,7 +310,13 @@ fn encode(
         health: &health,
         absences: &absences,
         servers: &tables.servers.encode().expect(PLAIN_DATA),
-        drops: &drops,
+        later: LaterTables {
+            drops: &drops,
+            missed_bytes: &missed_bytes,
+            round_trips: round_trips.each_ref().map(Vec::as_slice),
+            victims: &tables.victims.encode().expect(PLAIN_DATA),
+            systems: &encode_systems(&tables.systems),
+        },
         version: VERSION,
     };
     contents.encode()
@@ -291,15 +324,59 @@ fn encode(
 
 impl FileBody<'_> {
     fn encode(&self) -> Vec<u8> {
-        let mut file =
-            postcard::to_extend(&(self, self.drops), [MAGIC, &[VERSION]].concat()).expect(PLAIN_DATA);
-        file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
-        file.shrink_to_fit();
-        file
+        frame(MAGIC, &(self, &self.later))
     }
 }
 
-const PLAIN_DATA: &str = "numbers and strings always serialise";
+/// Puts `contents` between a magic word with the version, and a checksum.
+pub(super) fn frame<T: Serialize>(magic: &[u8], contents: &T) -> Vec<u8> {
+    let mut file = postcard::to_extend(contents, [magic, &[VERSION]].concat()).expect(PLAIN_DATA);
+    file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
+    file.shrink_to_fit();
+    file
+}
+
+/// A sound file's version and contents.
+pub(super) fn unframe<'a>(magic: &[u8], file: &'a [u8]) -> Result<(u8, &'a [u8]), FormatError> {
+    let (checked, checksum) =
+        file.split_last_chunk().ok_or_else(|| FormatError::damaged("it is too short"))?;
+    match checked.strip_prefix(magic) {
+        Some([1..=VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
+            Err(FormatError::damaged("its checksum is wrong"))
+        }
+        Some([version @ 1..=VERSION, contents @ ..]) => Ok((*version, contents)),
+        Some([version, ..]) => Err(FormatError::Version(version.to_string())),
+        _ => Err(FormatError::damaged("it is not a summary")),
+    }
+}
+
+pub(super) const PLAIN_DATA: &str = "numbers and strings always serialise";
+
+fn encode_systems(table: &Table<Aggregate>) -> Vec<u8> {
+    const FASTEST: i32 = 1;
+    if table.rows.is_empty() {
+        return Vec::new();
+    }
+    let append = |out, ((number, _), row): &(Key, Aggregate)| {
+        postcard::to_extend(&(number, row, row.more()), out).expect(PLAIN_DATA)
+    };
+    zstd::bulk::compress(&table.rows.iter().fold(Vec::new(), append), FASTEST)
+        .expect("any bytes can be compressed")
+}
+
+fn add_systems(table: &mut Table<Aggregate>, compressed: &[u8]) -> Result<(), FormatError> {
+    if compressed.is_empty() {
+        return Ok(());
+    }
+    let mut rows = &zstd::decode_all(compressed).map_err(FormatError::damaged)?[..];
+    while !rows.is_empty() {
+        let ((number, row, more), rest): ((_, Aggregate, _), _) =
+            postcard::take_from_bytes(rows).map_err(FormatError::damaged)?;
+        table.row((number, NO_NAME)).merge(&row.with(Some(more)));
+        rows = rest;
+    }
+    Ok(())
+}
 
 struct UsedNames {
     /// By id: its number in the file, or zero.
@@ -334,20 +411,15 @@ fn encode_rows<V: Serialize, M: Serialize>(
 }
 
 fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
-    let (checked, checksum) =
-        file.split_last_chunk().ok_or_else(|| FormatError::damaged("it is too short"))?;
-    match checked.strip_prefix(MAGIC) {
-        Some([1..=VERSION, ..]) if crc32fast::hash(checked) != u32::from_le_bytes(*checksum) => {
-            Err(FormatError::damaged("its checksum is wrong"))
+    match unframe(MAGIC, file)? {
+        (VERSION, contents) => {
+            let (body, later) = postcard::from_bytes(contents).map_err(FormatError::damaged)?;
+            Ok(FileBody { later, version: VERSION, ..body })
         }
-        Some([VERSION, contents @ ..]) => {
-            let (body, drops) = postcard::from_bytes(contents).map_err(FormatError::damaged)?;
-            Ok(FileBody { drops, version: VERSION, ..body })
-        }
-        Some(&[version @ (2 | 3), ref contents @ ..]) => {
+        (version @ (2 | 3), contents) => {
             Ok(FileBody { version, ..postcard::from_bytes(contents).map_err(FormatError::damaged)? })
         }
-        Some([1, contents @ ..]) => {
+        (_, contents) => {
             let (covers, names, sites, aggregates, links, health) =
                 postcard::from_bytes(contents).map_err(FormatError::damaged)?;
             Ok(FileBody {
@@ -360,12 +432,10 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 clock_corrections_us: Vec::new(),
                 absences: &[],
                 servers: &[],
-                drops: &[],
+                later: LaterTables::default(),
                 version: 1,
             })
         }
-        Some([version, ..]) => Err(FormatError::Version(version.to_string())),
-        _ => Err(FormatError::damaged("it is not a summary")),
     }
 }
 

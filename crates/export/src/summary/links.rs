@@ -154,6 +154,13 @@ pub(super) fn book(booking: &LinkBooking, mut edit: impl FnMut(u64, TapId, TapId
 }
 
 impl LinkStats {
+    /// Whether it says what became of any packet.
+    pub fn has_fates(&self) -> bool {
+        self.crossed_seconds | self.stopped_seconds != 0
+            || !self.stops.is_empty()
+            || self.bypassed.iter().any(|&directions| directions > 0)
+    }
+
     /// The times bound the part of a booking period in which the connection had packets.
     fn add_fate(&mut self, fate: Fate, first_us: u64, last_us: u64) {
         match fate {

@@ -4,29 +4,36 @@
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
 mod absence;
+mod digest;
 mod drops;
 mod established;
 mod file;
+mod lasting;
 mod links;
+mod round_trips;
 mod rows;
 mod servers;
 mod summariser;
 mod tallies;
 mod version_1;
 mod version_2;
+mod victims;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 pub use absence::Absence;
 pub(crate) use absence::Gaps;
+pub use digest::{Digest, DigestBuilder};
 pub use drops::{Drops, FeedDrops};
 pub use established::Established;
 pub use file::{TapHealth, commit_file, covers, drops_file, health_file, summary_path};
 pub use links::{LinkStats, Segments, Stops};
+pub use round_trips::{Histogram, RoundTrips};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
 pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
+pub use victims::{PREFIX_BITS, Victim, Victims};
 
 use crate::Problem;
 
@@ -48,8 +55,11 @@ pub enum Scope {
     Pair,
     /// The connections with an endpoint in a prefix group.
     Group,
+    /// The connections with an endpoint in an autonomous system. The key holds its number, and no name.
+    System,
 }
 
+/// The scopes whose keys are names.
 const SCOPES: usize = 5;
 
 /// Which tables to read from files.
@@ -58,6 +68,7 @@ pub struct Wanted {
     /// `None` is all of them. The small table of taps is always read.
     pub scope: Option<Scope>,
     pub links: bool,
+    /// With their prefixes.
     pub servers: bool,
 }
 
@@ -83,6 +94,12 @@ pub struct Summary {
 #[derive(Default)]
 pub struct Tables {
     aggregates: [Table<Aggregate>; SCOPES],
+    systems: Table<Aggregate>,
+    /// With the keys of `aggregates`. Pairs are too many to have any.
+    round_trips: [Table<RoundTrips>; SCOPES],
+    pub victims: Victims,
+    /// By tap: the sum of its [`crosstap_record::Passage::missed_bytes`].
+    pub missed_bytes: Table<Count>,
     /// From one tap to another.
     pub links: Table<LinkStats>,
     /// By tap.
@@ -96,7 +113,14 @@ pub struct Tables {
 
 impl Tables {
     pub fn aggregates(&self, scope: Scope) -> &Table<Aggregate> {
-        &self.aggregates[scope as usize]
+        match scope {
+            Scope::System => &self.systems,
+            _ => &self.aggregates[scope as usize],
+        }
+    }
+
+    pub fn round_trips(&self, scope: Scope, key: Key) -> Option<&RoundTrips> {
+        self.round_trips.get(scope as usize)?.get(key)
     }
 
     #[inline]
@@ -112,8 +136,9 @@ impl Tables {
 impl Summary {
     /// Takes failed handshakes out of every row. Returns whether all rows could tell them apart.
     pub fn keep_established(&mut self) -> bool {
-        let Tables { aggregates, servers, .. } = &mut self.tables;
-        let rows = aggregates.iter_mut().flat_map(|table| &mut table.rows).map(|(_, row)| row);
+        let Tables { aggregates, systems, servers, .. } = &mut self.tables;
+        let rows =
+            aggregates.iter_mut().chain([systems]).flat_map(|table| &mut table.rows).map(|(_, row)| row);
         let mut is_known = true;
         for row in rows.chain(servers.rows_mut().map(|(_, row)| row)) {
             row.keep_established();
@@ -123,13 +148,18 @@ impl Summary {
     }
 
     pub fn merge(&mut self, other: &Summary) {
-        let ids: Vec<NameId> = other.names.list.iter().map(|name| self.names.id(name)).collect();
-        let own = |id| ids.get(id as usize).copied().unwrap_or(NO_NAME);
+        let own = &self.names.translate(&other.names);
         self.sites.extend(other.sites.iter().map(|(&tap, &site)| (own(tap), own(site))));
         self.clock_corrections_us.extend(other.clock_corrections_us.iter().map(|(&tap, &us)| (own(tap), us)));
         for (table, other) in self.tables.aggregates.iter_mut().zip(&other.tables.aggregates) {
             table.merge(other, own);
         }
+        for (table, other) in self.tables.round_trips.iter_mut().zip(&other.tables.round_trips) {
+            table.merge(other, own);
+        }
+        self.tables.systems.merge(&other.tables.systems, std::convert::identity);
+        self.tables.missed_bytes.merge(&other.tables.missed_bytes, own);
+        self.tables.victims.merge(&other.tables.victims);
         self.problems.extend_from_slice(&other.problems);
         self.is_abandoned |= other.is_abandoned;
         self.tables.links.merge(&other.tables.links, own);
@@ -193,6 +223,12 @@ impl Names {
             self.ids.insert(name, id);
             id
         })
+    }
+
+    /// Turns the numbers of `other` into its own.
+    fn translate(&mut self, other: &Names) -> impl Fn(NameId) -> NameId + use<> {
+        let ids: Vec<NameId> = other.list.iter().map(|name| self.id(name)).collect();
+        move |id| ids.get(id as usize).copied().unwrap_or(NO_NAME)
     }
 
     pub fn find(&self, name: &str) -> Option<NameId> {

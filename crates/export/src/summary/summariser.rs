@@ -6,8 +6,8 @@ use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, PartialScope, Path, Record};
 use smallvec::SmallVec;
 
-use super::tallies::Tallies;
-use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Servers, Table, Tables, file, links};
+use super::lasting::Lasting;
+use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, file, links};
 use crate::labels::{Labels, NameIds};
 use crate::layout::minute_of;
 
@@ -15,14 +15,15 @@ use crate::layout::minute_of;
 const TABLE_BYTES: usize = 1_500_000;
 /// The same for the servers. It has room for two minutes' at their fullest.
 const SERVER_BYTES: usize = 2_000_000;
+/// The same for all [`Lasting`] tables. Only autonomous systems and thousands of groups come near it.
+const LASTING_BYTES: usize = 16_000_000;
 const BOOKINGS_BETWEEN_CHECKS: u32 = 256;
 
 /// Keys are ids in [`Labels::names`].
 #[derive(Default)]
 pub struct Summariser {
     minutes: BTreeMap<u64, Minute>,
-    /// By minute. Each is bounded, so they need not be encoded whenever the pairs of taps fill the other tables.
-    servers: BTreeMap<u64, (Servers, Tallies)>,
+    lasting: BTreeMap<u64, Lasting>,
     /// A minute, and a summary file for it.
     encoded: Vec<(u64, Vec<u8>)>,
     encoded_bytes: usize,
@@ -41,13 +42,11 @@ impl Summariser {
 
     pub fn book(&mut self, booking: &Booking, labels: &Labels) {
         let minute = minute_of(booking.time_us);
-        // A server's row is seldom in the cache, so it is fetched while the other tables take the booking.
-        let server = self.servers.entry(minute).or_default().0.row(booking.server.ip());
-        server.prefetch();
-        let tables = self.minutes.entry(minute).or_default();
-        tables.book_groups(booking, labels);
-        tables.book_taps(booking, 1, labels);
-        server.add(booking, 1);
+        self.lasting.entry(minute).or_default().book(booking, labels, || {
+            let tables = self.minutes.entry(minute).or_default();
+            tables.book_groups(booking, labels);
+            tables.book_taps(booking, 1, labels);
+        });
         self.count_booking(labels);
     }
 
@@ -63,8 +62,7 @@ impl Summariser {
     pub fn book_bare_endpoints(&mut self, like: &Record, rows: &[Bare], labels: &Labels) {
         let Some(mut booking) = rows[0].booking(like) else { return };
         let minute = minute_of(booking.time_us);
-        let (servers, tallies) = self.servers.entry(minute).or_default();
-        tallies.add(&booking, rows.iter().map(|row| row.server().0), servers);
+        self.lasting.entry(minute).or_default().book_bare(&booking, rows, labels);
         if !labels.groups().names().is_empty() {
             let tables = self.minutes.entry(minute).or_default();
             for row in rows {
@@ -89,7 +87,8 @@ impl Summariser {
 
     fn check_size(&mut self, labels: &Labels) {
         self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
-        if self.server_bytes() > SERVER_BYTES {
+        let server_bytes: usize = self.lasting.values().map(Lasting::server_bytes).sum();
+        if server_bytes > SERVER_BYTES || self.lasting_bytes() > LASTING_BYTES {
             self.encode_all(labels);
         } else if self.table_bytes > TABLE_BYTES {
             self.encode(labels);
@@ -101,14 +100,22 @@ impl Summariser {
             let key = (labels.name_ids(up).tap, labels.name_ids(down).tap);
             add(self.minutes.entry(minute_of(time_us)).or_default().tables.links.row(key));
         });
+        let passages =
+            booking.passages.iter().flatten().filter(|_| booking.scope != Some(PartialScope::OwnTaps));
+        for passage in passages.filter(|passage| passage.missed_bytes != [0; 2]) {
+            let tables = &mut self.minutes.entry(minute_of(booking.record.last_seen_us)).or_default().tables;
+            for (tap, bytes) in [passage.up, passage.down].into_iter().zip(passage.missed_bytes) {
+                tables.missed_bytes.row((labels.name_ids(tap).tap, NO_NAME)).add(bytes.cast_signed());
+            }
+        }
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.table_bytes + self.server_bytes() + self.encoded_bytes
+        self.table_bytes + self.lasting_bytes() + self.encoded_bytes
     }
 
-    fn server_bytes(&self) -> usize {
-        self.servers.values().map(|(servers, tallies)| servers.memory_bytes() + tallies.memory_bytes()).sum()
+    fn lasting_bytes(&self) -> usize {
+        self.lasting.values().map(Lasting::memory_bytes).sum()
     }
 
     /// Summary files with their minutes; a minute may have several.
@@ -117,16 +124,15 @@ impl Summariser {
         self.encoded
     }
 
-    fn encode_all(&mut self, labels: &Labels) {
-        for (minute, (mut servers, mut tallies)) in std::mem::take(&mut self.servers) {
-            tallies.settle(&mut servers);
-            self.minutes.entry(minute).or_default().tables.servers = servers;
+    /// Encodes the tables, after which bookings may come with other labels.
+    pub fn encode_all(&mut self, labels: &Labels) {
+        for (minute, lasting) in std::mem::take(&mut self.lasting) {
+            lasting.move_to(&mut self.minutes.entry(minute).or_default().tables);
         }
         self.encode(labels);
     }
 
-    /// Encodes the tables, after which bookings may come with other labels.
-    pub fn encode(&mut self, labels: &Labels) {
+    fn encode(&mut self, labels: &Labels) {
         for (minute, tables) in std::mem::take(&mut self.minutes) {
             let file = file::encode_labelled(&tables.finish(labels), labels);
             self.encoded_bytes += file.capacity();
@@ -154,10 +160,8 @@ impl Minute {
     #[inline]
     fn book_groups(&mut self, booking: &Booking, labels: &Labels) {
         if !labels.groups().names().is_empty() {
-            let [client, server] =
-                [booking.client, booking.server].map(|end| labels.groups().group_of(end.ip()));
-            for group in client.into_iter().chain(server.filter(|_| server != client)) {
-                add_both_directions(self.tables.row(Scope::Group, (group.into(), NO_NAME)), booking, 1);
+            for group in labels.groups().of_either([booking.client.ip(), booking.server.ip()]) {
+                add_both_directions(self.tables.row(Scope::Group, (group, NO_NAME)), booking, 1);
             }
         }
     }

@@ -1,3 +1,4 @@
 mod bare;
 mod prefixes;
 mod records;
+mod systems;

@@ -6,11 +6,12 @@ mod samples;
 
 use std::time::Duration;
 
+use crosstap_cluster::node::Node;
 use crosstap_consensus::Consensus;
 use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_sink::{Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
+use crosstap_sink::{Digester, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
 use drops::UnwrittenDrops;
 use samples::Sample;
 
@@ -19,6 +20,8 @@ use crate::replica::Replica;
 use crate::sink::NodeSink;
 
 const UPKEEP_INTERVAL: Duration = Duration::from_micros(TapHealth::INTERVAL_US);
+/// Handshakes that are retried, and stalls that end, seldom add to a minute that is older than this.
+const SETTLING_MINUTES: u64 = 15;
 
 /// Keeps up the sink until the returned value is dropped.
 ///
@@ -46,6 +49,8 @@ async fn keep_up(shared: NodeSink, node: Handle) {
     let (mut recording, mut rolling_up) =
         (RepeatedTask::new("record the taps' health"), RepeatedTask::new("roll up summaries"));
     let (mut drops, mut counting) = (UnwrittenDrops::default(), RepeatedTask::new("record the taps' drops"));
+    let (mut digester, mut digesting) =
+        (Digester::default(), RepeatedTask::new("write digests of summaries"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
         let Some(status) = node.status().await.filter(|status| status.committed_us > 0) else {
@@ -70,9 +75,17 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             (is_beginning, recorded) = (false, Some(sample));
         }
         rolling_up.note(roll_up_before(sink, layout::minute_of(status.committed_us) + 1).await);
+        let Some(unpublished) = node.ask(first_unpublished_minute).await else { continue };
+        digesting.note(digester.step(sink, minute.saturating_sub(SETTLING_MINUTES).min(unpublished)).await);
         off_thread(return_spare_memory).await;
         return_spare_memory();
     }
+}
+
+/// The earliest minute for which a summary is still in the outbox.
+fn first_unpublished_minute(node: &Node) -> u64 {
+    let minutes = node.cluster().outbox().filter_map(|file| layout::summary_minute(&file.path));
+    minutes.min().unwrap_or(u64::MAX)
 }
 
 async fn record(

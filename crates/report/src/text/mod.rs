@@ -4,5 +4,5 @@ mod records;
 mod rows;
 mod table;
 
-pub use records::{RecordPrinter, open_values, record_columns, record_values};
+pub use records::{RecordPrinter, record_columns, record_values, shown_values};
 pub use rows::{Format, RowPrinter, Value};

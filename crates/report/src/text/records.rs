@@ -98,10 +98,10 @@ pub fn record_values(record: &Record, labels: &Labels) -> Vec<Value> {
     collect.values
 }
 
-/// The same for a connection that a node still holds. It has not fallen silent, so its `ending` is `open`, not `idle`.
-pub fn open_values(record: &Record, labels: &Labels) -> Vec<Value> {
+/// The same, but if a node still holds the connection it has not fallen silent, so its `ending` is `open`, not `idle`.
+pub fn shown_values(record: &Record, labels: &Labels, is_held: bool) -> Vec<Value> {
     let mut values = record_values(record, labels);
-    if record.ending == Ending::Idle {
+    if is_held && record.ending == Ending::Idle {
         let ending = record_columns().position(|name| name == "ending").expect("it is a column");
         values[ending] = Value::Text("open".into());
     }

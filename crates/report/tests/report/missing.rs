@@ -112,7 +112,8 @@ async fn every_format_names_the_missing_tap_and_its_time() {
             json!([row["missing_taps"], row["missing_from"], row["missing_to"]]),
             json!([[tap], from, to])
         );
-        assert!(printed(&fixture, kind, "", Format::Csv).await.ends_with(&format!(",{tap},{from},{to},\n")));
+        let csv = printed(&fixture, kind, "", Format::Csv).await;
+        assert_eq!(csv.matches(&format!(",{tap},{from},{to},")).count(), csv.lines().count() - 1);
         assert!(printed(&fixture, kind, "", Format::Table).await.contains(&note));
         assert!(!printed(&fixture, kind, "--to 2027-01-15T08:01", Format::Table).await.contains("issing"));
     }

@@ -160,12 +160,17 @@ fn preamble(fixture: &Fixture) -> String {
 /// They have tests of their own.
 const MISSING_COLUMNS: usize = 4;
 
+/// So have these.
+fn is_percentile_or_mirror_loss(column: &str) -> bool {
+    column.contains("rtt_p") || ["two_clocks_pct", "missed_bytes", "missed_pct"].contains(&column)
+}
+
 /// Compares the columns that `expected` has, and ignores the order of rows.
 fn assert_same(question: &str, actual: Vec<Value>, expected: &[Value], unchecked: usize) {
     assert!(!expected.is_empty(), "{question}");
     let columns: Vec<&String> = expected[0].as_object().unwrap().keys().collect();
     assert_eq!(
-        actual[0].as_object().unwrap().len(),
+        actual[0].as_object().unwrap().keys().filter(|name| !is_percentile_or_mirror_loss(name)).count(),
         columns.len() + unchecked + MISSING_COLUMNS,
         "{question}"
     );

@@ -334,6 +334,28 @@ fn a_links_rate_of_loss_is_of_its_segments_however_many_bare_acks_cross_it() {
 }
 
 #[test]
+fn what_one_mirror_in_a_series_drops_is_its_own_loss_in_that_minute() {
+    let (mut captures, all) = (Captures::new(), Routes { s2c: &["a", "b", "c"], ..BACK });
+    let mut flow = captures.transfer(30..50, all);
+    for index in 20..120 {
+        let s2c: Route = match index {
+            40 => &["b", "c"],
+            50 | 60 | 70 => &["a", "c"],
+            _ => all.s2c,
+        };
+        flow.at(31 + index).segment(Routes { s2c, ..all }, index);
+    }
+    let dir = captures.analyze();
+    let missed = |range| {
+        let rows = report(&dir.path().join("sink"), &format!("taps {range}"));
+        Vec::from_iter(rows.iter().map(|row| row["missed_bytes"].clone()))
+    };
+    assert_eq!(missed(""), ["100", "300", "0", "0"]);
+    assert_eq!(missed("--from 2027-01-15T08:01 --to 2027-01-15T08:02"), missed(""));
+    assert_eq!(losses(&dir), NONE);
+}
+
+#[test]
 fn stalls_that_are_few_or_apart_or_of_one_receiver_are_loss_and_no_death() {
     for (starts, has_one_client) in
         [(&[95][..], false), (&[95, 95], false), (&[95, 110, 125], false), (&[95; 3], true)]

@@ -13,7 +13,7 @@ use super::route::{Hop, UNSEEN_FLIGHT};
 use super::{Extras, Vantage, Vantages};
 use crate::connection::HalfConnection;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{Context, SequenceCounters, Stream};
+use crate::sequence::{CaptureLoss, Context, SequenceCounters, Stream};
 use crate::stored::{Reader, Stored, stored_struct};
 
 /// The upstream and the downstream tap.
@@ -42,10 +42,13 @@ pub(super) struct LinkLoss {
     pub(super) may_be_left: bool,
     /// See [`crosstap_record::Passage::stalled_us`].
     pub(super) stalled_us: Option<ShortTime>,
+    /// The sums of [`crosstap_record::Passage::missed_bytes`] so far.
+    pub(super) booked_missed: (u64, u64),
 }
 
 stored_struct!(LinkLoss {
-    link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled_us @ 3
+    link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled_us @ 3,
+    booked_missed @ 4
 });
 
 impl LinkLoss {
@@ -149,12 +152,7 @@ impl Vantages {
     /// Whether one of a link's taps keeps skipping bytes that arrive, and that the other shows. Its repeats then say
     /// nothing of loss.
     fn has_sampled_end(&self, hop: &Hop, ack: Option<SeqNumber>) -> bool {
-        let [up, down] = [&hop.up.stream, &hop.down.stream].map(|stream| {
-            let (arrived, mut skipped) = (ack.unwrap_or(stream.next - UNSEEN_FLIGHT), stream.capture_loss());
-            let holes = stream.holes().filter(|hole| !hole.end.is_after(arrived));
-            holes.for_each(|hole| skipped.add(hole.end - hole.start));
-            skipped
-        });
+        let [up, down] = [&hop.up.stream, &hop.down.stream].map(|stream| skipped(stream, ack));
         let span = u64::from(hop.up.stream.next - hop.up.stream.start).max(self.copied_bytes);
         up.count.abs_diff(down.count) >= PARTIAL_RANGES
             && up.bytes.abs_diff(down.bytes) > span / PARTIAL_SHARE
@@ -285,6 +283,14 @@ impl Vantage {
         };
         missing(&self.stream).saturating_sub(missing(union))
     }
+}
+
+/// What has arrived and is not in `stream`. `ack` is the receiver's.
+pub(super) fn skipped(stream: &Stream, ack: Option<SeqNumber>) -> CaptureLoss {
+    let (arrived, mut skipped) = (ack.unwrap_or(stream.next - UNSEEN_FLIGHT), stream.capture_loss());
+    let holes = stream.holes().filter(|hole| !hole.end.is_after(arrived));
+    holes.for_each(|hole| skipped.add(hole.end - hole.start));
+    skipped
 }
 
 /// The holes that opened between two taps, and that the second saw filled.

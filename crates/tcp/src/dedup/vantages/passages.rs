@@ -119,6 +119,9 @@ impl Vantages {
         };
         let mut passages: Passages = hops.iter().map(passage).collect();
         self.add_losses(hops, moment, direction, &mut passages);
+        if direction.counts_loss {
+            self.add_missed(hops, &moment.sender.stream, moment.ack, &mut passages);
+        }
         let reaches_last_tap = hops.last().is_some_and(|hop| !hop.down.is_cut_off());
         let mut counts = [direction.packets, direction.packets.min(self.segments.into())];
         for passage in &mut passages[..hops.len()] {
@@ -171,6 +174,7 @@ impl Vantages {
 
     fn mark_booked(&mut self, passages: &[Passage], last_us: ShortTime) {
         self.segments = 0;
+        self.mark_missed_booked(passages);
         self.list.iter_mut().for_each(|vantage| vantage.timing.mark_booked());
         for passage in passages.iter().filter(|passage| passage.lost != 0 || passage.is_of_stall()) {
             let is_cut_off = self.on_route().any(|(_, own)| own.tap == passage.down && own.is_cut_off());

@@ -1,0 +1,48 @@
+//! The console behind a login proxy.
+
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use crosstap_console::{Console, ConsoleError, HeaderName, Options};
+use crosstap_sink::Sink;
+
+use crate::server::Server;
+
+const PASSWORD: &str = "the proxy's own password";
+
+#[tokio::test]
+async fn only_the_proxy_can_name_a_user_and_each_look_up_is_logged() {
+    let (dir, log) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let logger = tracing_subscriber::fmt().with_ansi(false).with_writer(Arc::new(log.reopen().unwrap()));
+    let _logging = tracing::subscriber::set_default(logger.finish());
+    std::fs::create_dir(dir.path().join("nodes")).unwrap();
+    let options = |password: Option<&str>| Options {
+        sink: Sink::open(dir.path().to_str().unwrap()).unwrap(),
+        listen: "127.0.0.1:0".parse().unwrap(),
+        password: password.map(String::from),
+        user_header: Some(HeaderName::from_static("x-user")),
+        status: None,
+        open: None,
+    };
+    assert!(matches!(Console::bind(options(None)).await, Err(ConsoleError::UnprovenProxy)));
+    let console = Console::bind(options(Some(PASSWORD))).await.unwrap();
+    let server = Server { url: console.url().to_owned(), records: Vec::new(), dir };
+    tokio::spawn(console.serve());
+
+    let proxy = format!("Authorization: Basic {}", BASE64_STANDARD.encode(format!("proxy:{PASSWORD}")));
+    let search = "/api/records?address=192.0.2.7:443";
+    for (path, headers, expected) in [
+        (search, "X-User: bo".to_owned(), 401),
+        (search, proxy.clone(), 403),
+        (search, format!("{proxy}\r\nX-User: bo\r\nX-User: ada"), 403),
+        ("/metrics", proxy.clone(), 200),
+        ("/api/report/loss", format!("{proxy}\r\nX-User: bo"), 200),
+        (search, format!("{proxy}\r\nX-User: ada"), 200),
+        ("/api/records?address=two%0Alines", format!("{proxy}\r\nX-User: ada"), 400),
+    ] {
+        assert_eq!(server.get(path, &headers).await.0, expected, "{path} {headers}");
+    }
+    let log = std::fs::read_to_string(log.path()).unwrap();
+    assert!(log.contains(r#"user="ada" path="/api/records" filters="address=192.0.2.7:443""#), "{log}");
+    assert_eq!(log.lines().count(), 2, "{log}");
+}

@@ -1,0 +1,110 @@
+//! Finds the smallest block of addresses that holds an address.
+
+use std::net::IpAddr;
+
+use super::PrefixError;
+use super::line::AddressRange;
+
+/// The most leading bits by which ranges are indexed. A full routing table then leaves a search a few steps.
+const MAX_INDEX_BITS: u32 = 20;
+
+/// A block, and what its addresses map to.
+pub(super) struct Entry {
+    pub block: AddressRange,
+    pub value: u32,
+    pub line: usize,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct AddressMap {
+    v4: Ranges,
+    v6: Ranges,
+}
+
+impl AddressMap {
+    /// `entries` are ascending and outermost first.
+    pub fn new<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) -> Result<AddressMap, PrefixError> {
+        let family =
+            |v4: bool| Ranges::new(entries.clone().filter(|entry| entry.block.first.is_ipv4() == v4));
+        Ok(AddressMap { v4: family(true)?, v6: family(false)? })
+    }
+
+    #[inline]
+    pub fn get(&self, address: IpAddr) -> Option<u32> {
+        let address = address.to_canonical();
+        if address.is_ipv4() { &self.v4 } else { &self.v6 }.get(number(address))
+    }
+
+    /// What the two ends of a connection map to, without a repeat.
+    #[inline]
+    pub fn of_either(&self, ends: [IpAddr; 2]) -> impl Iterator<Item = u32> + use<> {
+        let [one, other] = ends.map(|end| self.get(end));
+        one.into_iter().chain(other.filter(|_| other != one))
+    }
+}
+
+/// An address in the leading bits.
+#[inline]
+fn number(address: IpAddr) -> u128 {
+    match address {
+        IpAddr::V4(address) => u128::from(address.to_bits()) << (u128::BITS - u32::BITS),
+        IpAddr::V6(address) => address.to_bits(),
+    }
+}
+
+/// Nested blocks flattened into ranges. Where starts are equal, the last one holds.
+#[derive(Debug, Default)]
+struct Ranges {
+    starts: Vec<u128>,
+    values: Vec<Option<u32>>,
+    /// For each value of an address's leading bits, and one more: how many starts have lower ones.
+    index: Vec<u32>,
+    /// The bits that follow those.
+    shift: u32,
+}
+
+impl Ranges {
+    /// `entries` are ascending and outermost first.
+    fn new<'a>(entries: impl Iterator<Item = &'a Entry>) -> Result<Ranges, PrefixError> {
+        let mut ranges = Ranges::default();
+        let mut enclosing = Vec::new();
+        for entry in entries {
+            let first = number(entry.block.first);
+            ranges.close_before(first, &mut enclosing);
+            if let Some(&outer) = enclosing.last().filter(|outer| outer.block.last < entry.block.last) {
+                let [earlier, later] = if outer.line < entry.line { [outer, entry] } else { [entry, outer] };
+                let problem =
+                    format!("{} partly overlaps line {}; one must hold the other", later.block, earlier.line);
+                return Err(PrefixError { line: later.line, problem });
+            }
+            ranges.starts.push(first);
+            ranges.values.push(Some(entry.value));
+            enclosing.push(entry);
+        }
+        ranges.close_before(u128::MAX, &mut enclosing);
+        ranges.build_index();
+        Ok(ranges)
+    }
+
+    #[inline]
+    fn get(&self, address: u128) -> Option<u32> {
+        let slot = (address >> self.shift) as usize;
+        let [from, to] = self.index.get(slot..)?.first_chunk()?.map(|at| at as usize);
+        let after = from + self.starts[from..to].partition_point(|&start| start <= address);
+        self.values[after.checked_sub(1)?]
+    }
+
+    fn build_index(&mut self) {
+        let bits = self.starts.len().max(2).ilog2().min(MAX_INDEX_BITS);
+        self.shift = u128::BITS - bits;
+        let below = |slot| self.starts.partition_point(|start| start >> self.shift < slot) as u32;
+        self.index = (0..=1 << bits).map(below).collect();
+    }
+
+    fn close_before(&mut self, address: u128, enclosing: &mut Vec<&Entry>) {
+        while let Some(closed) = enclosing.pop_if(|entry| number(entry.block.last) < address) {
+            self.starts.push(number(closed.block.last) + 1);
+            self.values.push(enclosing.last().map(|entry| entry.value));
+        }
+    }
+}

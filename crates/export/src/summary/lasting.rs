@@ -1,0 +1,88 @@
+//! The tables of one minute that a worker keeps until the cut. The pairs of taps fill the others many times before that.
+
+use crosstap_record::{Bare, Booking};
+use smallvec::SmallVec;
+
+use super::round_trips::Timed;
+use super::tallies::Tallies;
+use super::{Aggregate, NO_NAME, NameId, RoundTrips, SCOPES, Scope, Servers, Table, Tables, Victims};
+use crate::labels::{Labels, NameIds};
+
+#[derive(Default)]
+pub struct Lasting {
+    servers: Servers,
+    tallies: Tallies,
+    victims: Victims,
+    round_trips: [Table<RoundTrips>; SCOPES],
+    systems: Table<Aggregate>,
+}
+
+impl Lasting {
+    /// A server's row is seldom in the cache, so it is fetched while the other tables take the booking, `meanwhile` too.
+    #[inline]
+    pub fn book(&mut self, booking: &Booking, labels: &Labels, meanwhile: impl FnOnce()) {
+        let ends = [booking.client.ip(), booking.server.ip()];
+        let server = self.servers.row(ends[1]);
+        server.prefetch();
+        meanwhile();
+        self.victims.add(booking, [ends[1]]);
+        if let Some(timed) = Timed::of(booking) {
+            each_place(booking, labels, |scope, name| {
+                self.round_trips[scope as usize].row((name, NO_NAME)).add(&timed)
+            });
+        }
+        if let Some(systems) = labels.groups().systems() {
+            systems.of_either(ends).for_each(|number| self.systems.row((number, NO_NAME)).add(booking, 1));
+        }
+        server.add(booking, 1);
+    }
+
+    /// Books each of `rows` as `booking`, which is a whole bare connection.
+    pub fn book_bare(&mut self, booking: &Booking, rows: &[Bare], labels: &Labels) {
+        let servers = rows.iter().map(|row| row.server().0);
+        self.tallies.add(booking, servers.clone(), &mut self.servers);
+        self.victims.add(booking, servers);
+        if let Some(systems) = labels.groups().systems() {
+            for number in rows.iter().flat_map(|row| systems.of_either([row.client().0, row.server().0])) {
+                self.systems.row((number, NO_NAME)).add(booking, 1);
+            }
+        }
+    }
+
+    pub fn server_bytes(&self) -> usize {
+        self.servers.memory_bytes() + self.tallies.memory_bytes()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let timed_rows: usize = self.round_trips.iter().map(|table| table.rows.len()).sum();
+        self.server_bytes()
+            + self.victims.memory_bytes()
+            + self.systems.memory_bytes()
+            + timed_rows * RoundTrips::USUAL_HEAP_BYTES
+    }
+
+    pub fn move_to(mut self, tables: &mut Tables) {
+        self.tallies.settle(&mut self.servers);
+        (tables.servers, tables.victims) = (self.servers, self.victims);
+        (tables.round_trips, tables.systems) = (self.round_trips, self.systems);
+    }
+}
+
+/// Visits the total, and once each tap, site and group of the booking.
+#[inline]
+fn each_place(booking: &Booking, labels: &Labels, mut visit: impl FnMut(Scope, NameId)) {
+    visit(Scope::Total, NO_NAME);
+    let ([c2s, s2c], mut sites) = (booking.taps, SmallVec::<[NameId; 8]>::new());
+    for &tap in c2s.iter().chain(s2c.iter().filter(|tap| !c2s.contains(tap))) {
+        let NameIds { tap, site } = labels.name_ids(tap);
+        visit(Scope::Tap, tap);
+        if !sites.contains(&site) {
+            sites.push(site);
+            visit(Scope::Site, site);
+        }
+    }
+    labels
+        .groups()
+        .of_either([booking.client.ip(), booking.server.ip()])
+        .for_each(|group| visit(Scope::Group, group));
+}

@@ -1,0 +1,113 @@
+//! Reads the operator's prefix groups and table of autonomous systems, and reads them again when they change.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use crosstap_config::Config;
+use crosstap_export::{AutonomousSystems, PrefixGroups};
+use crosstap_sink::off_thread;
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Each file's time and length, if it can be read.
+type Stamps = [Option<(SystemTime, u64)>; 2];
+
+/// The two files, and how they were when they were last read and last looked at.
+#[derive(Clone)]
+pub struct AddressLists {
+    prefix_groups: Option<PathBuf>,
+    autonomous_systems: Option<PathBuf>,
+    read: Stamps,
+    seen: Stamps,
+}
+
+impl AddressLists {
+    pub fn new(prefix_groups: Option<PathBuf>, autonomous_systems: Option<PathBuf>) -> AddressLists {
+        AddressLists { prefix_groups, autonomous_systems, read: Stamps::default(), seen: Stamps::default() }
+    }
+
+    pub fn of(config: &Config) -> AddressLists {
+        AddressLists::new(config.prefix_groups.clone(), config.autonomous_systems.clone())
+    }
+
+    pub fn load(&mut self) -> anyhow::Result<PrefixGroups> {
+        self.read = self.stamps();
+        let groups = self.prefix_groups.as_deref().map(load_groups).transpose()?.unwrap_or_default();
+        Ok(match &self.autonomous_systems {
+            Some(path) => groups.with_systems(load_systems(path)?),
+            None => groups,
+        })
+    }
+
+    /// Gives `apply` each sound new version of the lists.
+    pub(crate) async fn watch(mut self, apply: impl Fn(PrefixGroups)) {
+        while self.prefix_groups.is_some() || self.autonomous_systems.is_some() {
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            let outcome;
+            (outcome, self) = off_thread(move || (self.reload(), self)).await;
+            match outcome {
+                Some(Ok(groups)) => {
+                    apply(groups);
+                    tracing::info!("the changed prefix groups or autonomous systems are in use");
+                }
+                Some(Err(error)) => tracing::warn!("the earlier lists stay in use: {error:#}"),
+                None => {}
+            }
+        }
+    }
+
+    /// Reads changed files once they are as they were at the last call, since half a list can look like a whole one.
+    fn reload(&mut self) -> Option<anyhow::Result<PrefixGroups>> {
+        let now = self.stamps();
+        (std::mem::replace(&mut self.seen, now) == now && now != self.read).then(|| self.load())
+    }
+
+    fn stamps(&self) -> Stamps {
+        [&self.prefix_groups, &self.autonomous_systems].map(|path| {
+            let file = std::fs::metadata(path.as_ref()?).ok()?;
+            Some((file.modified().ok()?, file.len()))
+        })
+    }
+}
+
+fn load_groups(path: &Path) -> anyhow::Result<PrefixGroups> {
+    let named = || format!("prefix list {}", path.display());
+    let groups =
+        PrefixGroups::parse(&std::fs::read_to_string(path).with_context(named)?).with_context(named)?;
+    if groups.names().is_empty() {
+        tracing::warn!("{} has no prefixes, so no connection is in any group", named());
+    }
+    Ok(groups)
+}
+
+fn load_systems(path: &Path) -> anyhow::Result<AutonomousSystems> {
+    let named = || format!("table of autonomous systems {}", path.display());
+    AutonomousSystems::parse(&std::fs::read(path).with_context(named)?)
+        .map_err(anyhow::Error::msg)
+        .with_context(named)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_changed_table_is_read_once_it_stands_still_and_a_broken_one_is_refused_once() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let write = |text: &str| std::fs::write(file.path(), text).unwrap();
+        let mut lists = AddressLists::new(None, Some(file.path().into()));
+        write("192.0.2.0/24 1");
+        lists.load().unwrap();
+        assert!(lists.reload().is_none() && lists.reload().is_none());
+
+        write("192.0.2.0/24 1\n198.51.100.0/24 2");
+        assert!(lists.reload().is_none(), "it may still be being written");
+        assert_eq!(lists.reload().unwrap().unwrap().systems().unwrap().prefixes(), 2);
+
+        write("192.0.2.0/24");
+        assert!(lists.reload().is_none());
+        assert!(format!("{:#}", lists.reload().unwrap().unwrap_err()).contains("line 1"));
+        assert!(lists.reload().is_none());
+    }
+}

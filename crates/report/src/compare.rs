@@ -1,0 +1,96 @@
+//! Puts an earlier period's main figures beside a report's.
+
+use std::collections::BTreeMap;
+
+use crosstap_export::layout::{MINUTE_US, minutes_text};
+
+use crate::text::Value;
+use crate::time::now_us;
+use crate::{By, Query, ReportError, Table, TimeRange};
+
+macro_rules! with_earlier {
+    ($($column:literal),*) => { [$(($column, concat!("earlier_", $column))),*] };
+}
+
+/// The columns that are compared, if a report has them, each with the name of its earlier value.
+const COMPARED: [(&str, &str); 16] = with_earlier!(
+    "connections",
+    "packets",
+    "attempts",
+    "failed",
+    "established_pct",
+    "asymmetric_pct",
+    "retransmitted_pct",
+    "lost_between_taps",
+    "lost_pct",
+    "missed_pct",
+    "delay_mean_us",
+    "rtt_mean_us",
+    "rtt_p50_us",
+    "rtt_p99_us",
+    "client_rtt_p50_us",
+    "server_rtt_p50_us"
+);
+
+/// The same question about an earlier period.
+pub struct Earlier {
+    pub query: Query,
+    shift_us: u64,
+}
+
+impl Earlier {
+    /// `None` unless `query` asks for a comparison.
+    pub fn of(query: &Query, by: By) -> Result<Option<Earlier>, ReportError> {
+        let Some(shift) = query.compare else { return Ok(None) };
+        let shift_us = u64::try_from(shift.as_micros()).unwrap_or(u64::MAX);
+        let Some(from_us) = query.time.from_us.and_then(|from_us| from_us.checked_sub(shift_us)) else {
+            return Err(ReportError::Question(
+                "a comparison needs --from, and an earlier period that begins after 1970",
+            ));
+        };
+        if shift_us == 0 || !shift_us.is_multiple_of(by.unit().map_or(1, |unit| unit.minutes) * MINUTE_US) {
+            return Err(ReportError::Question(
+                "--compare must be whole minutes, or whole hours, days or weeks if the rows are",
+            ));
+        }
+        let to_us = query.time.to_us.unwrap_or_else(now_us).saturating_sub(shift_us).max(from_us + 1);
+        let time = TimeRange { from_us: Some(from_us), to_us: Some(to_us) };
+        Ok(Some(Earlier { query: Query { time, limit: None, ..query.clone() }, shift_us }))
+    }
+
+    /// Adds the columns of `earlier`, which answers its query, to `table`. Rows that only it has come last, up to `limit`.
+    pub fn join(&self, table: &mut Table, mut earlier: Table, limit: Option<usize>) {
+        let (keys, width) = (table.key_columns(), table.columns.len());
+        let position = |column| table.columns.iter().position(|&own| own == column);
+        let (compared, names): (Vec<_>, Vec<&str>) =
+            COMPARED.into_iter().filter_map(|(column, name)| Some((position(column)?, name))).unzip();
+        for row in &mut earlier.rows {
+            if let [Value::Time(start_us)] = &mut row[..keys] {
+                *start_us += self.shift_us.cast_signed();
+            }
+        }
+        let key = |row: &[Value]| Vec::from_iter(row[..keys].iter().map(Value::for_table));
+        let mut unmatched = BTreeMap::from_iter(earlier.rows.iter().map(|row| (key(row), row)));
+        for row in &mut table.rows {
+            let old = unmatched.remove(&key(row));
+            row.extend(compared.iter().map(|&at| old.map_or(Value::Null, |old| old[at].clone())));
+        }
+        for old in earlier.rows.iter().filter(|old| unmatched.contains_key(&key(old))) {
+            let mut row = old[..keys].to_vec();
+            row.resize(width, Value::Null);
+            row.extend(compared.iter().map(|&at| old[at].clone()));
+            table.rows.push(row);
+        }
+        table.rows.truncate(limit.unwrap_or(usize::MAX));
+        table.columns.extend(names);
+        if earlier.rows.is_empty() {
+            table.notes.push(format!(
+                "The earlier period, {}, has no such traffic.",
+                minutes_text(self.query.time.minutes())
+            ));
+        }
+        earlier.notes.retain(|note| !table.notes.contains(note));
+        table.notes.extend(earlier.notes.iter().map(|note| format!("In the earlier period: {note}")));
+        table.problems.append(&mut earlier.problems);
+    }
+}

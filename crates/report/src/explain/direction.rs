@@ -1,0 +1,123 @@
+//! What a record shows of the packets to one of its endpoints.
+
+use crosstap_export::Labels;
+use crosstap_record::{Direction, Record};
+
+use super::tap_names;
+use super::units::{bytes, counted, listed, number, rate};
+
+pub struct Way<'a> {
+    pub record: &'a Record,
+    pub labels: &'a Labels,
+    /// "client" or "server".
+    pub receiver: &'a str,
+    pub own: &'a Direction,
+    /// The receiver's own packets, which carry its window.
+    pub back: &'a Direction,
+}
+
+impl Way<'_> {
+    pub fn sentences(&self) -> Vec<String> {
+        if self.own.taps.is_empty() {
+            return vec!["No tap saw a packet.".into()];
+        }
+        let Direction { spurious_retransmissions, reordered, gap_bytes, .. } = *self.own;
+        let any = |count: Option<u32>| count.filter(|&count| count > 0);
+        let resent = any(self.own.retransmissions).map(|count| {
+            let needless =
+                any(spurious_retransmissions).map(|count| format!(", {} needlessly", number(count)));
+            format!("{} sent again{}.", counted(count, "segment"), needless.unwrap_or_default())
+        });
+        let reordered =
+            any(reordered).map(|count| format!("{} came out of order.", counted(count, "segment")));
+        let missed = gap_bytes.filter(|&missed| missed > 0).map(|missed| {
+            format!(
+                "{} arrived that no tap showed, which is the capture's loss and not the network's.",
+                bytes(missed)
+            )
+        });
+        [self.loss(), resent, Some(self.volume()), self.window(), reordered, missed, Some(self.taps())]
+            .into_iter()
+            .flatten()
+            .collect()
+    }
+
+    fn loss(&self) -> Option<String> {
+        let Direction { lost_before_tap, lost_between_taps, lost_after_tap, lost_between, .. } = *self.own;
+        let name = |tap| self.labels.tap_name(tap);
+        let [first, last] = match (&self.own.taps[..], self.order()) {
+            (&[only], _) => [name(only); 2],
+            ([_, _], Some(order)) => order,
+            _ => ["the first tap", "the last tap"],
+        };
+        let between = match lost_between {
+            Some((up, down)) if self.own.taps.len() <= 2 => {
+                format!("between {} and {}", name(up), name(down))
+            }
+            Some((up, down)) => format!("between taps (the most between {} and {})", name(up), name(down)),
+            None => "between taps".into(),
+        };
+        let places = [
+            (lost_before_tap, format!("before {first}")),
+            (lost_between_taps, between),
+            (lost_after_tap, format!("after {last}")),
+        ];
+        let phrase = |(lost, place): (Option<u32>, String)| {
+            Some(format!("{} lost {place}", number(lost.filter(|&lost| lost > 0)?)))
+        };
+        let lost = listed(&Vec::from_iter(places.into_iter().filter_map(phrase)));
+        match (lost.is_empty(), lost_before_tap, lost_after_tap) {
+            (true, None, _) if self.record.is_attempt() => None,
+            (true, None, _) => Some("Loss cannot be told.".into()),
+            (true, _, None) => Some(format!("Loss after {last} cannot be told. None was seen before it.")),
+            (true, ..) => Some("No loss seen.".into()),
+            (false, _, None) => Some(format!("{lost}. Loss after {last} cannot be told.")),
+            (false, ..) => Some(format!("{lost}.")),
+        }
+    }
+
+    fn volume(&self) -> String {
+        let packets = counted(self.own.packets, "packet");
+        let new_bytes = self.own.bytes.saturating_sub(self.own.retransmitted_bytes.unwrap_or(0));
+        let data = new_bytes.saturating_add(self.own.gap_bytes.unwrap_or(0));
+        match (data, self.record.last_seen_us.saturating_sub(self.record.first_seen_us)) {
+            (0, _) => format!("{packets} without data."),
+            (_, 0) => format!("{} in {packets}.", bytes(data)),
+            (_, time_us) => format!("{} in {packets}, at {} on average.", bytes(data), rate(data, time_us)),
+        }
+    }
+
+    /// A record counts only windows of zero, so one that was merely small does not show.
+    fn window(&self) -> Option<String> {
+        let receiver = self.receiver;
+        match self.back.zero_windows {
+            Some(count @ 1..) => Some(format!(
+                "The {receiver}'s window held the sender back: it had no room for more data, as it said in {}.",
+                counted(count, "packet")
+            )),
+            _ if self.own.bytes == 0 => None,
+            Some(0) => Some(format!("The {receiver}'s window never closed.")),
+            None => Some(format!("The {receiver}'s window was not seen.")),
+        }
+    }
+
+    fn taps(&self) -> String {
+        let all = tap_names(&self.own.taps, self.labels);
+        match (self.own.taps.len(), self.order()) {
+            (1, _) => format!("Seen at {all}."),
+            (2, Some([up, down])) => format!("Seen at {up}, then at {down}."),
+            (_, Some([up, down])) => format!("Seen at {all}, with {up} before {down}."),
+            (_, None) => format!("Seen at {all}, in an order that the record does not show."),
+        }
+    }
+
+    /// Two of its taps, the upstream one first. A record has their order only where something was lost between them. If
+    /// that was on the way back and this direction crossed the same two in series, it met them the other way round.
+    fn order(&self) -> Option<[&str; 2]> {
+        let is_mirrored = self.own.lost_between_taps.is_some()
+            && self.own.taps.len() == 2
+            && self.own.taps == self.back.taps;
+        let turned = self.back.lost_between.filter(|_| is_mirrored).map(|(up, down)| (down, up));
+        self.own.lost_between.or(turned).map(|(up, down)| [up, down].map(|tap| self.labels.tap_name(tap)))
+    }
+}

@@ -1,0 +1,149 @@
+//! A record in plain words. It says only what the record's columns show.
+
+mod direction;
+mod units;
+
+use std::fmt;
+
+use crosstap_export::Labels;
+use crosstap_packet::TapId;
+use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Record};
+use crosstap_timing::SECOND;
+
+use self::direction::Way;
+use self::units::{listed, time};
+use crate::text::Value;
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Explanation {
+    pub title: String,
+    /// Each heading with its sentences.
+    pub topics: Vec<(&'static str, Vec<String>)>,
+}
+
+impl Explanation {
+    /// `is_held` says that a node still holds the connection, so that it has not fallen silent.
+    pub fn of(record: &Record, labels: &Labels, is_held: bool) -> Explanation {
+        let way = |receiver, own, back| Way { record, labels, receiver, own, back }.sentences();
+        let mut topics = vec![
+            ("Connection", course(record, is_held)),
+            ("To the client", way("client", &record.s2c, &record.c2s)),
+            ("To the server", way("server", &record.c2s, &record.s2c)),
+            ("Round trip", round_trips(record)),
+            ("In doubt", doubts(record, labels)),
+        ];
+        topics.retain(|(_, sentences)| !sentences.is_empty());
+        Explanation { title: format!("{} → {}", record.client, record.server), topics }
+    }
+}
+
+impl fmt::Display for Explanation {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(out, "{}", self.title)?;
+        for (heading, sentences) in &self.topics {
+            let mut heading = format!("{heading}:");
+            for sentence in sentences {
+                writeln!(
+                    out,
+                    "  {:14} {}",
+                    std::mem::take(&mut heading),
+                    Value::Text(sentence.clone()).for_table()
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn tap_names(taps: &[TapId], labels: &Labels) -> String {
+    listed(&Vec::from_iter(labels.sorted_by_name(taps).into_iter().map(|tap| labels.tap_name(tap))))
+}
+
+fn moment(time_us: u64) -> String {
+    Value::Time((time_us - time_us % SECOND) as i64).for_table().replace('T', " ").replace('Z', " UTC")
+}
+
+/// How it began and ended.
+fn course(record: &Record, is_held: bool) -> Vec<String> {
+    let lasted = time(record.last_seen_us.saturating_sub(record.first_seen_us));
+    let beginning = match (record.resumed_from_us, record.handshake) {
+        (Some(since_us), _) => {
+            &format!("It began at {}, and these figures are only of a later part.", moment(since_us))
+        }
+        (_, Handshake::Complete) => "The handshake completed.",
+        (_, Handshake::Inferred) => "The handshake completed, though not all of it was seen.",
+        (_, Handshake::Refused) => "The attempt to connect was refused with a reset.",
+        (_, Handshake::Unanswered) => "The client tried to connect, and no answer was seen.",
+        (_, Handshake::HalfOpen) => {
+            "The server answered, and the client was not seen to complete the handshake."
+        }
+        (_, Handshake::Midstream) => "Its handshake was not seen.",
+    };
+    let ending = match record.ending {
+        Ending::Reset if record.handshake == Handshake::Refused => None,
+        Ending::Fin => Some("It was closed in an orderly way."),
+        Ending::Reset => Some("It ended with a reset."),
+        Ending::Idle if is_held => Some("It is still open, and these are its figures so far."),
+        Ending::Idle => Some("It then fell silent, and may have gone on since."),
+        Ending::Evicted => Some("It was not followed to its end."),
+        Ending::EndOfFeed => Some("It had not ended when the capture did."),
+    };
+    let roles = record.roles_guessed.then_some("Which end is the server is guessed from the ports.");
+    let path = match record.path {
+        Path::Asymmetric => Some("Its two directions passed different taps."),
+        Path::OneWay => Some("Both ends sent packets, but the taps saw only one's."),
+        Path::Symmetric | Path::NoReply => None,
+    };
+    let seen = format!("Seen from {}, for {lasted}.", moment(record.first_seen_us));
+    [Some(&*seen), Some(beginning), ending, roles, path].into_iter().flatten().map(String::from).collect()
+}
+
+fn round_trips(record: &Record) -> Vec<String> {
+    let mut sentences = Vec::new();
+    if let (Some(least), Some(mean), Some(most)) = (record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us)
+    {
+        let [least, mean, most] = [least, mean, most].map(time);
+        sentences.push(if least == most {
+            format!("{mean}.")
+        } else {
+            format!("{mean} on average, from {least} to {most}.")
+        });
+    }
+    for (side_us, end) in [(record.client_rtt_us, "client"), (record.server_rtt_us, "server")] {
+        sentences.extend(side_us.map(|side_us| match u32::try_from(side_us) {
+            Ok(side_us) => format!("From the taps to the {end} and back took {} at best.", time(side_us)),
+            Err(_) => format!("The {end}'s side reads below zero."),
+        }));
+    }
+    if record.rtt_mixes_clocks == Some(true) {
+        sentences.push("Two taps' clocks timed the sides, so any offset between them is added to one and taken from the other.".into());
+    }
+    sentences
+}
+
+fn doubts(record: &Record, labels: &Labels) -> Vec<String> {
+    let Some(scope) = record.partial_scope() else { return Vec::new() };
+    let reasons = record.partial_reasons.iter().map(|reason| match reason {
+        PartialReason::TapGap => "A tap's feed had a gap at the time.",
+        PartialReason::EarlierTapGap => "A tap that saw an earlier part of it had a gap.",
+        PartialReason::TapBehind => "A tap's feed was late.",
+        PartialReason::Unwatched => "It may reach outside the time that a capture covers.",
+        PartialReason::SkippedTunnel => "Its other direction may have been in a tunnel that was not read.",
+        PartialReason::AfterGap => "It began soon after a gap.",
+        PartialReason::Evicted => "It was closed early for want of memory.",
+        PartialReason::AfterEviction => "An earlier part may have been closed for want of memory.",
+        PartialReason::StateLost => "What the cluster knew of it before may have been given up.",
+        PartialReason::Ambiguous => {
+            "Its packets could not all be told from another connection's, or from copies."
+        }
+        PartialReason::Overflow => "It passed a limit on what is followed of one connection.",
+    });
+    let effect = match scope {
+        PartialScope::OwnTaps => "So the figures above may be wrong.",
+        PartialScope::OtherTaps => "So it may have had packets that no tap showed.",
+        PartialScope::Origin => "So earlier tries to connect may be missing.",
+    };
+    let taps = (!record.missing_taps.is_empty())
+        .then(|| format!("This concerns {}.", tap_names(&record.missing_taps, labels)));
+    reasons.map(String::from).chain(taps).chain([effect.into()]).collect()
+}

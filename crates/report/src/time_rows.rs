@@ -1,0 +1,135 @@
+//! Rows that each stand for a minute, an hour, a day or a week.
+
+use std::ops::Range;
+
+use crosstap_export::layout::{DAY_MINUTES, MINUTE_US};
+use crosstap_export::summary::{Aggregate, Summary};
+
+use crate::By;
+use crate::load::Part;
+use crate::measures::{Cells, forget_rates};
+use crate::missing::MissingTaps;
+use crate::text::Value;
+use crate::view::{NO_KEY, View};
+
+/// Monday, 29 December 1969, began so long before the Unix epoch.
+const MONDAY_MINUTES: u64 = 3 * DAY_MINUTES;
+
+#[derive(Clone, Copy)]
+pub struct Unit {
+    column: &'static str,
+    pub minutes: u64,
+}
+
+impl By {
+    pub(crate) fn unit(self) -> Option<Unit> {
+        let (column, minutes) = match self {
+            By::Minute => ("minute", 1),
+            By::Hour => ("hour", 60),
+            By::Day => ("day", DAY_MINUTES),
+            By::Week => ("week", 7 * DAY_MINUTES),
+            _ => return None,
+        };
+        Some(Unit { column, minutes })
+    }
+}
+
+impl Unit {
+    fn around(self, minute: u64) -> Range<u64> {
+        let passed = (minute + MONDAY_MINUTES) % self.minutes;
+        minute.saturating_sub(passed)..minute + self.minutes - passed
+    }
+}
+
+/// Give it the parts of a range in order. None may be longer than the unit.
+pub struct TimeRows<'a> {
+    unit: Unit,
+    /// The question's view of an empty summary.
+    blank: View<'a>,
+    open: Option<OpenRow>,
+    rows: Vec<Row>,
+}
+
+#[derive(Default)]
+struct OpenRow {
+    minutes: Range<u64>,
+    sums: Summary,
+    missing: MissingTaps,
+}
+
+/// A row's cells, but for the dead links, which only later minutes may show.
+struct Row {
+    minutes: Range<u64>,
+    measures: Cells,
+    /// Those that follow the dead links.
+    last: Cells,
+    /// It has traffic that passes the filters, or what is missing leaves that open.
+    is_shown: bool,
+}
+
+impl<'a> TimeRows<'a> {
+    pub fn new(unit: Unit, blank: View<'a>) -> TimeRows<'a> {
+        TimeRows { unit, blank, open: None, rows: Vec::new() }
+    }
+
+    pub fn add(&mut self, part: Part) {
+        let minutes = self.unit.around(part.minutes.start);
+        self.rows
+            .extend(self.open.take_if(|open| open.minutes != minutes).map(|open| open.close(self.blank)));
+        let is_first = self.open.is_none();
+        let new = || OpenRow { missing: MissingTaps::within(minutes.clone()), minutes, ..OpenRow::default() };
+        let open = self.open.get_or_insert_with(new);
+        part.events().for_each(|(minute, events)| open.missing.add_own_minute(minute, events));
+        match is_first {
+            true => open.sums = part.sums,
+            false => open.sums.merge(&part.sums),
+        }
+    }
+
+    /// A blank row, and the rows that are shown. `view` has the whole range's dead links.
+    pub fn finish(self, view: View) -> (Cells, Vec<Cells>) {
+        let TimeRows { unit, blank, open, rows } = self;
+        let rows =
+            rows.into_iter().chain(open.map(|open| open.close(blank))).map(|row| row.finish(unit, view));
+        let shown = rows.filter_map(|(cells, is_shown)| is_shown.then_some(cells));
+        (OpenRow::default().close(blank).finish(unit, blank).0, shown.collect())
+    }
+}
+
+impl OpenRow {
+    fn close(self, blank: View) -> Row {
+        let OpenRow { minutes, sums, missing } = self;
+        let view = View { summary: &sums, missing: &missing, ..blank };
+        let mut last = missing.cells();
+        let (has_traffic, mut measures) = if view.query.link.is_some() {
+            let link = view.links().next();
+            last.extend(view.last_link_cells(link));
+            (link.is_some(), view.link_measures(link))
+        } else {
+            let (row, nothing) = (view.aggregates().next(), (NO_KEY, Aggregate::default()));
+            let (key, aggregate) = row.unwrap_or(&nothing);
+            last.extend(view.percentile_cells(*key, aggregate));
+            (row.is_some(), view.aggregate_row(NO_KEY, aggregate, &[]))
+        };
+        if sums.is_abandoned {
+            [&mut measures, &mut last].into_iter().for_each(forget_rates);
+        }
+        let is_shown = has_traffic || missing.has_missing() || sums.is_abandoned;
+        Row { minutes, measures, last, is_shown }
+    }
+}
+
+impl Row {
+    /// Also returns whether the row is shown.
+    fn finish(self, unit: Unit, view: View) -> (Cells, bool) {
+        let [start_us, end_us] = [self.minutes.start, self.minutes.end].map(|minute| minute * MINUTE_US);
+        let dead_links =
+            &Vec::from_iter(view.dead_links.iter().filter(|dead| dead.overlaps(start_us, end_us)).cloned());
+        let dead = View { dead_links, ..view }.dead_link_cells(None);
+        let is_shown = self.is_shown || !(dead.is_empty() || dead_links.is_empty());
+        (
+            [vec![(unit.column, Value::Time(start_us as i64))], self.measures, dead, self.last].concat(),
+            is_shown,
+        )
+    }
+}

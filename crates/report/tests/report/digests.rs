@@ -1,0 +1,131 @@
+//! Long reports give the same answers from digests as from the minutes' own files.
+
+use clap::ValueEnum;
+use crosstap_export::layout::{MINUTE_US, abandoned_path, minute_of};
+use crosstap_export::summary::{Drops, drops_file};
+use crosstap_export::{Exporter, TapHealth, health_file, seal};
+use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
+use crosstap_report::{Kind, Table, report};
+use crosstap_sink::{Digester, digest_all};
+use crosstap_testkit::PushWhole;
+use crosstap_timing::SECOND;
+
+use crate::fixture::{Fixture, options};
+
+/// Friday, 2027-01-15 08:00.
+const START_US: u64 = 1_800_000_000 * SECOND;
+
+/// Traffic from 08:00 to 08:35 and from 12:00 to 12:05. Tap 2 is missing from 08:08 to 08:13, and the link from tap 0 to
+/// tap 1 is dead from 08:17 to 08:23.
+async fn morning() -> Fixture {
+    let fixture = Fixture::empty();
+    for (minute, records) in (0..35).chain(240..245).zip(fixture.records.chunks(100)) {
+        let (time_us, mut exporter) = (START_US + minute * MINUTE_US, Exporter::new(fixture.labels.clone()));
+        for (record, turn) in records.iter().zip(0..) {
+            let last_seen_us = time_us + turn % 60 * SECOND;
+            let record = &Record { first_seen_us: time_us, last_seen_us, ..record.clone() };
+            let fate = match minute {
+                17..23 => Fate::Stopped { since_us: time_us },
+                _ => Fate::Crossed { until_us: last_seen_us },
+            };
+            let passage = Passage { packets: 1, segments: 1, fate, ..Passage::between(0, 1) };
+            let passages = [[passage][..].into(), Default::default()];
+            exporter.push_whole(record);
+            exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
+        }
+        if (8..13).contains(&minute) {
+            exporter.note_gap(2, time_us..time_us + MINUTE_US);
+        }
+        let tap = [TapHealth {
+            tap: "dc3-tap01".into(),
+            site: "dc3".into(),
+            lag_us: Some(minute * 7 % 31 * 1000),
+            gap_us: (minute.clamp(7, 12) - 7) * MINUTE_US,
+            ..TapHealth::default()
+        }];
+        let drops = [(1, Drops { refused: minute, dropped: 2, is_told: true })].into();
+        let mut files = seal(&format!("n1-0-1-{minute}"), vec![exporter.cut()]);
+        files.push(health_file("sample", time_us + MINUTE_US - 1, &tap));
+        files.push(drops_file("drops", minute_of(time_us), [(&tap[0], &drops)]));
+        fixture.publish(&files).await;
+    }
+    fixture
+}
+
+async fn answers(fixture: &Fixture) -> Vec<Table> {
+    let others = [
+        (Kind::Loss, "--by hour"),
+        (Kind::Rtt, "--by week --site dc1"),
+        (Kind::Links, "--by day --link dc1-tap01>dc2-tap01"),
+        (Kind::Loss, "--by group --established"),
+    ];
+    let mut tables = Vec::new();
+    for (kind, line) in Kind::value_variants().iter().map(|&kind| (kind, "")).chain(others) {
+        for range in [
+            "",
+            "--from 2027-01-15T08:10 --to 2027-01-15T12:03",
+            "--from 2027-01-15T04:00 --to 2027-01-15T08:20",
+        ] {
+            tables.push(report(&fixture.sink, kind, &options(&format!("{line} {range}"))).await.unwrap());
+        }
+    }
+    tables
+}
+
+async fn digests(fixture: &Fixture) -> Vec<String> {
+    fixture.sink.entries("summaries/2027-01-15").await.unwrap().files
+}
+
+#[tokio::test]
+async fn digests_change_no_answer_even_when_they_are_damaged() {
+    let fixture = morning().await;
+    let expected = answers(&fixture).await;
+    let notes = Vec::from_iter(expected.iter().flat_map(|table| &table.notes).cloned()).concat();
+    assert!(
+        notes.contains("was dead from 2027-01-15T08:17") && notes.contains("missing from 2027-01-15T08:08"),
+        "{notes}"
+    );
+    assert_eq!(
+        fixture.report(Kind::Loss, &options("--by week")).await[0]["week"],
+        "2027-01-11T00:00:00.000000Z"
+    );
+
+    digest_all(&fixture.sink, u64::MAX).await.unwrap();
+    let paths = digests(&fixture).await;
+    assert_eq!(paths.len(), 5 + 2 + 2 + 1);
+    answers(&fixture).await.iter().zip(&expected).for_each(|(table, expected)| assert_eq!(table, expected));
+
+    for path in paths {
+        fixture.sink.put(&path, "damaged".into()).await.unwrap();
+    }
+    assert_eq!(report(&fixture.sink, Kind::Asymmetry, &options("")).await.unwrap(), expected[0]);
+}
+
+#[tokio::test]
+async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
+    let (fixture, mut digester) = (morning().await, Digester::default());
+    let mut go_round = async || {
+        for _ in 0..7 {
+            digester.step(&fixture.sink, minute_of(START_US) + 2000).await.unwrap();
+        }
+    };
+    let total =
+        async |range| fixture.report(Kind::Loss, &options(&format!("--by total {range}"))).await.remove(0);
+    go_round().await;
+    let short = "--from 2027-01-15T08:00 --to 2027-01-15T09:00";
+    let before = [total("").await, total(short).await];
+
+    fixture.publish(&fixture.commits()[0]).await;
+    assert_eq!(total("").await, before[0], "a long report reads the digests");
+    assert_ne!(total(short).await, before[1], "a short one does not");
+    go_round().await;
+    let gain = |now: serde_json::Value, at: usize| {
+        now["packets"].as_u64().unwrap() - before[at]["packets"].as_u64().unwrap()
+    };
+    assert_eq!(gain(total("").await, 0), gain(total(short).await, 1));
+
+    fixture.sink.put(&abandoned_path(minute_of(START_US)), "".into()).await.unwrap();
+    go_round().await;
+    assert!(before[0]["retransmitted_pct"].is_f64() && total("").await["retransmitted_pct"].is_null());
+    assert_eq!(digests(&fixture).await.len(), 4 + 1 + 1);
+}

@@ -1,0 +1,108 @@
+//! Records in plain words.
+
+use crosstap_export::{Labels, PrefixGroups};
+use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record};
+use crosstap_report::{Explanation, RecordFilter, parse_time};
+use crosstap_testkit::RecordMaker;
+
+use crate::fixture::options;
+
+/// A download that lost ten segments between two taps, and waited for its client.
+fn download() -> Record {
+    let quiet = Direction {
+        packets: 500,
+        taps: [0, 1][..].into(),
+        retransmissions: Some(0),
+        lost_before_tap: Some(0),
+        lost_between_taps: Some(0),
+        lost_after_tap: Some(0),
+        zero_windows: Some(0),
+        ..Direction::default()
+    };
+    let first_seen_us = parse_time("2027-01-15 08:00").unwrap();
+    Record {
+        client: "[2001:db8::7]:50000".parse().unwrap(),
+        server: "[2001:db8:f::1]:443".parse().unwrap(),
+        first_seen_us,
+        last_seen_us: first_seen_us + 4_000_000,
+        handshake: Handshake::Complete,
+        ending: Ending::Idle,
+        path: Path::Symmetric,
+        roles_guessed: false,
+        rtt_min_us: Some(20_000),
+        rtt_mean_us: Some(25_500),
+        rtt_max_us: Some(1_200_000),
+        client_rtt_us: Some(19_600),
+        server_rtt_us: Some(400),
+        rtt_mixes_clocks: Some(false),
+        c2s: Direction { zero_windows: Some(3), ..quiet.clone() },
+        s2c: Direction {
+            packets: 1010,
+            bytes: 1_010_000,
+            retransmissions: Some(10),
+            retransmitted_bytes: Some(10_000),
+            lost_between_taps: Some(10),
+            lost_between: Some((1, 0)),
+            ..quiet
+        },
+        ..RecordMaker::new(1, 2).next().unwrap()
+    }
+}
+
+fn words(record: &Record, is_held: bool) -> String {
+    let taps = ["access", "core"].map(|tap| (tap.to_owned(), String::new()));
+    Explanation::of(record, &Labels::new(taps.into(), PrefixGroups::default()), is_held).to_string()
+}
+
+#[test]
+fn an_open_download_is_told_with_its_loss_its_path_its_rate_and_its_window() {
+    let expected = "\
+[2001:db8::7]:50000 → [2001:db8:f::1]:443
+  Connection:    Seen from 2027-01-15 08:00:00 UTC, for 4 s.
+                 The handshake completed.
+                 It is still open, and these are its figures so far.
+  To the client: 10 lost between core and access.
+                 10 segments sent again.
+                 1 MB in 1,010 packets, at 2 Mbit/s on average.
+                 The client's window held the sender back: it had no room for more data, as it said in 3 packets.
+                 Seen at core, then at access.
+  To the server: No loss seen.
+                 500 packets without data.
+                 Seen at access, then at core.
+  Round trip:    25.5 ms on average, from 20 ms to 1.2 s.
+                 From the taps to the client and back took 19.6 ms at best.
+                 From the taps to the server and back took 400 µs at best.
+";
+    assert_eq!(words(&download(), true), expected);
+}
+
+#[test]
+fn what_a_record_does_not_show_is_not_claimed() {
+    let mut record = Record { c2s: Direction::default(), path: Path::OneWay, ..download() };
+    (record.s2c.lost_between, record.s2c.lost_between_taps, record.s2c.lost_after_tap) =
+        (None, Some(0), None);
+    record.partial_reasons.insert(PartialReason::TapGap);
+    record.missing_taps.push(1);
+    let text = words(&record, false);
+    for truth in [
+        "may have gone on",
+        "Loss after the last tap cannot be told",
+        "window was not seen",
+        "an order that the record does not show",
+        "To the server: No tap saw a packet.",
+        "This concerns core.",
+        "may be wrong",
+    ] {
+        assert!(text.contains(truth), "{truth}: {text}");
+    }
+}
+
+#[test]
+fn an_endpoints_port_must_be_at_its_own_address() {
+    let record = download();
+    let passes = |line| options::<RecordFilter>(line).passes_endpoints([record.client, record.server]);
+    assert!(passes("--endpoint [2001:db8:f::1]:443 --endpoint [2001:db8::7]:50000"));
+    assert!(passes("--endpoint [2001:db8::7]:50000 --address 2001:db8:f::/48"));
+    assert!(!passes("--endpoint [2001:db8::7]:443"));
+    assert!(!passes("--endpoint [2001:db8::7]:50000 --address 2001:db8::7"));
+}

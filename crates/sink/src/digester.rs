@@ -1,0 +1,171 @@
+//! Writes digests, and replaces those whose minutes have gained or lost files.
+//!
+//! Readers trust a digest without listing its minutes. So one is made only of minutes in which nothing is wrong, and
+//! the writer keeps coming back to it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crosstap_export::layout::{SUMMARIES, minute_folder};
+use crosstap_export::summary::{DigestBuilder, Wanted};
+
+use crate::digests::{LENGTHS, SHORT_RANGE, Span, list_day};
+use crate::{MinuteWalk, Order, Sink, SinkError, Source, inspect, off_thread, read_digest, read_minute};
+
+/// The most new spans that one step takes on, so that catching up does not hold up the caller's other work.
+const NEW_SPANS_PER_STEP: usize = 3;
+
+/// Keeps the digests of a growing sink up to date, a little at each step.
+#[derive(Default)]
+pub struct Digester {
+    /// New spans begin here.
+    reached: u64,
+    /// Where two rounds stand, each of which goes back in time and then starts over: one through the last hours, and
+    /// one through all the sink.
+    rounds: [u64; 2],
+}
+
+impl Digester {
+    /// No more summaries are expected for the minutes before `settled`.
+    pub async fn step(&mut self, sink: &Sink, settled: u64) -> Result<(), SinkError> {
+        let end = Span::around(settled, LENGTHS[0]).minutes().start;
+        let recent = end.saturating_sub(SHORT_RANGE);
+        // A young sink is as quick to read without digests.
+        if find_span(sink, 0..recent, Order::OldestFirst).await?.is_none() {
+            return Ok(());
+        }
+        self.reached = self.reached.clamp(recent, end);
+        for _ in 0..NEW_SPANS_PER_STEP {
+            let Some(span) = find_span(sink, self.reached..end, Order::OldestFirst).await? else { break };
+            self.reached = span.minutes().end;
+            renew(sink, span, end).await?;
+        }
+        for (round, first) in self.rounds.iter_mut().zip([recent, 0]) {
+            let span = find_span(sink, first..(*round).clamp(first, end), Order::NewestFirst).await?;
+            *round = span.map_or(end, |span| span.minutes().start);
+            if let Some(span) = span {
+                renew(sink, span, end).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Brings all digests of the minutes before `settled` up to date at once.
+pub async fn digest_all(sink: &Sink, settled: u64) -> Result<(), SinkError> {
+    let end = settled - settled % LENGTHS[0];
+    let Some(first) = find_span(sink, 0..end, Order::OldestFirst).await? else { return Ok(()) };
+    let mut reached = first.minutes().start;
+    if find_span(sink, reached + SHORT_RANGE..u64::MAX, Order::OldestFirst).await?.is_none() {
+        return Ok(());
+    }
+    while let Some(span) = find_span(sink, reached..end, Order::OldestFirst).await? {
+        reached = span.minutes().end;
+        renew(sink, span, end).await?;
+    }
+    Ok(())
+}
+
+/// The shortest span around the first of these minutes that has a folder.
+async fn find_span(sink: &Sink, minutes: Range<u64>, order: Order) -> Result<Option<Span>, SinkError> {
+    let minute = MinuteWalk::new(sink, SUMMARIES, minutes, order).next().await?;
+    Ok(minute.map(|minute| Span::around(minute, LENGTHS[0])))
+}
+
+/// Renews the digest of a shortest span, and those of the longer ones around it that are over by `end`.
+async fn renew(sink: &Sink, shortest: Span, end: u64) -> Result<(), SinkError> {
+    let minute = shortest.minutes().start;
+    let mut day = Day { sink, digests: list_day(sink, minute).await? };
+    let path = day.make_of_minutes(shortest).await?;
+    day.keep_only(shortest, path).await?;
+    for &[part_length, length] in LENGTHS.array_windows() {
+        let span = Span::around(minute, length);
+        let path =
+            if span.minutes().end <= end { day.make_of_digests(span, part_length).await? } else { None };
+        day.keep_only(span, path).await?;
+    }
+    Ok(())
+}
+
+/// One day's digests. Its methods that make one return its path, or `None` if the span can have none.
+struct Day<'a> {
+    sink: &'a Sink,
+    digests: BTreeMap<Span, Vec<String>>,
+}
+
+impl Day<'_> {
+    async fn make_of_minutes(&self, span: Span) -> Result<Option<String>, SinkError> {
+        let (mut minutes, mut sources) = (Vec::new(), Vec::new());
+        for minute in span.minutes() {
+            let paths = self.sink.list(&minute_folder(SUMMARIES, minute)).await?;
+            minutes.extend((!paths.is_empty()).then_some(minute));
+            sources.extend(paths);
+        }
+        let path = span.path(checksum(&sources));
+        if self.paths(span).contains(&path) {
+            return Ok(Some(path));
+        }
+        if minutes.is_empty()
+            || !inspect(self.sink, span.minutes(), Source::Summaries).await?.problems.is_empty()
+        {
+            return Ok(None);
+        }
+        let mut builder = DigestBuilder::default();
+        for minute in minutes {
+            let summary = read_minute(self.sink, minute, Wanted::ALL).await?;
+            if summary.is_abandoned || !summary.problems.is_empty() {
+                return Ok(None);
+            }
+            builder = off_thread(move || builder.with_minute(minute, summary)).await;
+        }
+        self.put(path, builder).await
+    }
+
+    async fn make_of_digests(&self, span: Span, part_length: u64) -> Result<Option<String>, SinkError> {
+        let mut sources = Vec::new();
+        for start in span.minutes().step_by(part_length as usize) {
+            let part = Span::around(start, part_length);
+            match self.paths(part) {
+                [path] => sources.push(path.clone()),
+                [] if find_span(self.sink, part.minutes(), Order::OldestFirst).await?.is_none() => {}
+                _ => return Ok(None),
+            }
+        }
+        let path = span.path(checksum(&sources));
+        if self.paths(span).contains(&path) {
+            return Ok(Some(path));
+        }
+        let mut builder = DigestBuilder::default();
+        for source in sources {
+            let Some(digest) = read_digest(self.sink, source.clone(), Wanted::ALL).await? else {
+                // The next round makes it anew.
+                return self.sink.delete(&source).await.map(|()| None);
+            };
+            builder = off_thread(move || builder.with_digest(digest)).await;
+        }
+        self.put(path, builder).await
+    }
+
+    async fn put(&self, path: String, builder: DigestBuilder) -> Result<Option<String>, SinkError> {
+        let own_path = path.clone();
+        let Some(file) = off_thread(move || builder.encode(&own_path)).await else { return Ok(None) };
+        self.sink.put(&path, file.into()).await.map(|()| Some(path))
+    }
+
+    async fn keep_only(&mut self, span: Span, path: Option<String>) -> Result<(), SinkError> {
+        for old in self.digests.insert(span, Vec::from_iter(path.clone())).unwrap_or_default() {
+            if Some(&old) != path.as_ref() {
+                self.sink.delete(&old).await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn paths(&self, span: Span) -> &[String] {
+        self.digests.get(&span).map_or(&[], Vec::as_slice)
+    }
+}
+
+fn checksum(paths: &[String]) -> u32 {
+    crc32fast::hash(paths.join(" ").as_bytes())
+}

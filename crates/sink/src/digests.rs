@@ -1,0 +1,113 @@
+//! Finds and reads digests, each of which stands for all the summaries of a span of minutes.
+//!
+//! They lie in their day's folder, and are named `0940-10m-CHECK.digest` after their start, their length and a checksum
+//! of the names of the files that they were made from.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crosstap_export::layout::{DAY_MINUTES, SUMMARIES, folder_minutes, minute_folder};
+use crosstap_export::summary::{Digest, Wanted};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::{Sink, SinkError, off_thread};
+
+/// The lengths of digests in minutes. Each divides the next.
+pub(crate) const LENGTHS: [u64; 4] = [10, 60, 360, DAY_MINUTES];
+/// A range of up to so many minutes is read minute by minute, and so always shows the sink as it is.
+pub(crate) const SHORT_RANGE: u64 = 180;
+const LISTINGS_AT_ONCE: usize = 8;
+
+/// Minutes that a digest may stand for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Span {
+    start: u64,
+    length: u64,
+}
+
+impl Span {
+    pub fn around(minute: u64, length: u64) -> Span {
+        Span { start: minute - minute % length, length }
+    }
+
+    pub fn minutes(self) -> Range<u64> {
+        self.start..self.start + self.length
+    }
+
+    pub fn path(self, checksum: u32) -> String {
+        let (hour, minute) = (self.start % DAY_MINUTES / 60, self.start % 60);
+        format!("{}/{hour:02}{minute:02}-{}m-{checksum:08x}.digest", day_folder(self.start), self.length)
+    }
+
+    /// `None` unless crosstap could have given a digest this path.
+    fn of_path(path: &str) -> Option<Span> {
+        let (day, name) = path.strip_prefix(SUMMARIES)?.strip_prefix('/')?.split_once('/')?;
+        let (time, rest) = name.strip_suffix(".digest")?.split_once('-')?;
+        let ((hour, minute), (length, checksum)) = (time.split_at_checked(2)?, rest.split_once("m-")?);
+        let length = length.parse().ok().filter(|length| LENGTHS.contains(length))?;
+        let span = Span::around(folder_minutes(&format!("{day}/{hour}/{minute}"))?.start, length);
+        (span.path(u32::from_str_radix(checksum, 16).ok()?) == path).then_some(span)
+    }
+}
+
+fn day_folder(minute: u64) -> String {
+    let mut folder = minute_folder(SUMMARIES, minute);
+    folder.truncate(folder.len() - "/09/41".len());
+    folder
+}
+
+/// The paths of the digests of a minute's day. A span has several only if two writers saw different files.
+pub(crate) async fn list_day(sink: &Sink, minute: u64) -> Result<BTreeMap<Span, Vec<String>>, SinkError> {
+    let mut spans = BTreeMap::<_, Vec<_>>::new();
+    for path in sink.entries(&day_folder(minute)).await?.files {
+        if let Some(span) = Span::of_path(&path) {
+            spans.entry(span).or_default().push(path);
+        }
+    }
+    Ok(spans)
+}
+
+/// A part of a range of minutes.
+#[derive(Clone, Debug)]
+pub struct Stretch {
+    pub minutes: Range<u64>,
+    /// The path of the digest that stands for exactly these minutes.
+    pub digest: Option<String>,
+}
+
+/// Divides `minutes` among as few digests as can be, of up to `longest` minutes each, and the stretches between them.
+pub async fn stretches(sink: &Sink, minutes: Range<u64>, longest: u64) -> Result<Vec<Stretch>, SinkError> {
+    if minutes.end.saturating_sub(minutes.start) <= SHORT_RANGE || longest < LENGTHS[0] {
+        return Ok(vec![Stretch { minutes, digest: None }]);
+    }
+    let folders = sink.folders(SUMMARIES).await?;
+    let days = folders.iter().filter_map(|folder| folder_minutes(&folder[SUMMARIES.len() + 1..]));
+    let days = days.filter(|day| day.start < minutes.end && minutes.start < day.end);
+    let listings = stream::iter(Vec::from_iter(days.map(|day| list_day(sink, day.start))));
+    let listings: Vec<_> = listings.buffered(LISTINGS_AT_ONCE).try_collect().await?;
+    let mut digests = Vec::from_iter(listings.into_iter().flatten());
+    digests.retain(|(span, paths)| {
+        paths.len() == 1 && span.length <= longest && span.minutes().end <= minutes.end
+    });
+    digests.sort_by_key(|(span, _)| (span.start, std::cmp::Reverse(span.length)));
+    let (mut stretches, mut reached) = (Vec::new(), minutes.start);
+    for (span, mut paths) in digests {
+        if span.start >= reached {
+            stretches.push(Stretch { minutes: reached..span.start, digest: None });
+            stretches.push(Stretch { minutes: span.minutes(), digest: paths.pop() });
+            reached = span.minutes().end;
+        }
+    }
+    stretches.push(Stretch { minutes: reached..minutes.end, digest: None });
+    stretches.retain(|stretch| !stretch.minutes.is_empty());
+    Ok(stretches)
+}
+
+/// `None` if it is damaged or has just been replaced. The minutes' own files then give the answer.
+pub async fn read_digest(sink: &Sink, path: String, wanted: Wanted) -> Result<Option<Digest>, SinkError> {
+    match sink.get(&path).await {
+        Ok(file) => Ok(off_thread(move || Digest::decode(&file, &path, wanted).ok()).await),
+        Err(error) if error.is_not_found() => Ok(None),
+        Err(error) => Err(error),
+    }
+}
