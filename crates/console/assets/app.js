@@ -1,7 +1,7 @@
 // Shows the view that the address names.
 
 import { FILTERS, connections } from "./connections.js";
-import { card, errorCard, exact, hideTip, html } from "./dom.js";
+import { age, card, errorCard, hideTip, html, renew } from "./dom.js";
 import { showFilters } from "./filters.js";
 import { health } from "./health.js";
 import { links } from "./links.js";
@@ -12,14 +12,16 @@ const PLACES = ["site", "tap", "group", "link"];
 // `content` takes a promise of the sink's description, and a function that shows a part of the view early.
 // A view with `hasForm` shows the fields of its filters itself.
 const VIEWS = new Map([
-  ["overview", { content: overview, filters: PLACES }],
+  ["overview", { content: overview, filters: [...PLACES, "asn", "compare"] }],
   ["links", { content: links, filters: PLACES }],
   ["health", { content: health, filters: ["tap"] }],
   ["connections", { content: connections, filters: FILTERS, hasForm: true }],
 ]);
-const RANGES = ["15m", "1h", "6h", "24h"];
+const RANGES = ["15m", "1h", "6h", "24h", "7d"];
 const PROBLEMS_SHOWN = 10;
 const REFRESH_MS = 10_000;
+// A search is too costly to repeat unasked, so after this long it says that it is old.
+const SEARCH_FRESH_MS = 25_000;
 
 let refresh;
 
@@ -65,10 +67,11 @@ function unappliedCards(name) {
   return others.length ? [card("Not applied", "This view does not know this part of its address.", html("p", { class: "warn" }, text)), ...unused] : unused;
 }
 
-function silenceCards(sink) {
-  if (!sink?.silent_minutes || state().to) return [];
-  return [card("Not the present", "", html("p", { class: "warn" },
-    `The range ends with the sink's latest minute, which was ${exact(sink.silent_minutes)} minutes ago.`))];
+// The warning is in the header, so that it shows however far the page is scrolled. A range with an end never grows old.
+function warnOfAge(text) {
+  const warning = document.getElementById("old");
+  warning.hidden = !text || Boolean(state().to);
+  warning.textContent = warning.hidden ? "" : `Not the present: ${text}`;
 }
 
 const viewName = () => (VIEWS.has(state().view) ? state().view : "overview");
@@ -89,17 +92,17 @@ async function show() {
   const signal = cancelRequests();
   clearTimeout(refresh);
   waiting.hidden = false;
+  const askedAt = `${new Date().toISOString().slice(11, 19)} UTC`;
   let sink;
   const draw = (content) => {
     if (signal.aborted) return;
     showHeader(name, sink);
+    warnOfAge(sink?.silent_seconds && `the newest data in the sink is ${age(sink.silent_seconds)} old.`);
     hideTip();
-    const focused = main.contains(document.activeElement) && document.activeElement.getAttribute("href");
-    main.replaceChildren(...(problems.size ? [problemCard()] : []), ...unappliedCards(name), ...silenceCards(sink), ...noteCards(), ...content);
-    if (focused) main.querySelector(`a[href="${CSS.escape(focused)}"]`)?.focus({ preventScroll: true });
+    renew(main, [...(problems.size ? [problemCard()] : []), ...unappliedCards(name), ...noteCards(), ...content]);
     main.dataset.view = name;
     main.removeAttribute("aria-busy");
-    waiting.textContent = `The console has not answered. What is below is from ${new Date().toISOString().slice(11, 19)} UTC.`;
+    waiting.textContent = `The console has not answered. What is below is from ${askedAt}.`;
   };
   // Only the server reads what users type as times, so they mean the same as on the command line.
   const { range, from, to } = state();
@@ -109,6 +112,7 @@ async function show() {
   if (signal.aborted) return;
   waiting.hidden = true;
   if (name !== "connections") refresh = setTimeout(showWhenVisible, REFRESH_MS);
+  else if (!sink?.silent_seconds) refresh = setTimeout(warnOfAge, SEARCH_FRESH_MS, `this search is from ${askedAt}. Search again to renew it.`);
 }
 
 function showWhenVisible() {

@@ -5,8 +5,8 @@ import { ask, go, linkTo, objects, problems, state } from "./query.js";
 
 // [parameter, label, kind], where the kind is a text box's width, a list of choices, or "flag".
 const FIELDS = [
-  ["address", "Address or prefix", 15],
-  ["peer", "and its peer", 13],
+  ["address", "Address, address:port or prefix", 26],
+  ["peer", "Peer", 20],
   ["port", "Port", 5],
   ["tap", "Seen at", 9],
   ["c2s-tap", "Client seen at", 9],
@@ -52,15 +52,17 @@ export async function connections(sink, draw) {
   return [form, ...cards.flat()];
 }
 
+const withWords = (answer) => objects(answer).map((record, at) => ({ ...record, words: answer.words[at] }));
+
 async function openCards(wanted) {
   try {
     const answer = await ask("connections", wanted);
     if (!answer) return [];
-    const records = objects(answer);
+    const records = withWords(answer);
     const note = [
       "Those that the nodes hold now and that overlap the range, each with all its pieces.",
       answer.as_of ? `Packets up to ${answer.as_of.slice(0, 19).replace("T", " ")} UTC are counted.` : "",
-      "One that has ended stays here until its record is exported.",
+      "Click a time for that connection in plain words. One that has ended stays here until its record is exported.",
       answer.stopped_by ? "More match than are shown. Narrow the search, or use crosstap connections." : "",
     ].join(" ");
     const isWhole = !answer.doubts.length && !answer.stopped_by;
@@ -79,6 +81,7 @@ async function exportedCards(wanted) {
     const note = [
       answer === joined ? "Those that were open in the range, each with the totals of all its pieces that have been exported."
         : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts. They need not be the latest.",
+      "Click a time for that connection in plain words.",
       "retransmitted" in wanted ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
       "path" in wanted ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
       "link" in wanted ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",
@@ -88,7 +91,7 @@ async function exportedCards(wanted) {
         time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
       }[answer.stopped_by],
     ].join(" ");
-    const records = objects(answer);
+    const records = withWords(answer);
     const title = `${records.length} ${answer === joined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
     const isWhole = answer.stopped_by !== "time" && !problems.size;
     const empty = isWhole ? "None matches." : "Unknown: not everything was searched.";
@@ -113,7 +116,7 @@ function searchForm() {
   return html("form", { submit }, FIELDS.map(field), html("button", { type: "submit" }, "Search"));
 }
 
-const endpoint = (address, port) => (address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`);
+const endpoint = (address, port) => html("span", { class: "endpoint" }, address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`);
 const plain = (value) => (value == null ? null : [value].flat().join(", ") || "none");
 const lines = (items, tone) => items.map((item) => html("div", { class: tone }, item));
 
@@ -128,7 +131,7 @@ function recordTable(records, empty) {
   const atLeast = (r, text) => (isUpToDate(r) ? text : `≥ ${text}`);
   const resent = (r) => [r.c2s_retransmissions, r.s2c_retransmissions].map((count) => (count == null ? exact(count) : atLeast(r, exact(count)))).join(" / ");
   return table([
-    ["Last seen", (r) => html("button", { click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
+    ["Last seen", (r) => html("button", { title: "Explain this connection", click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
     ["#Lasted", (r) => atLeast(r, `${exact(Math.round((Date.parse(r.last_seen) - Date.parse(r.first_seen)) / 1000))} s`)],
     ["Ending", (r) => (isUpToDate(r) ? r.ending : `${r.ending}, may have gone on`)],
     ["Client", (r) => endpoint(r.client_ip, r.client_port)],
@@ -145,18 +148,21 @@ function recordTable(records, empty) {
   ], records, empty);
 }
 
-function showRecord(record) {
+function showRecord({ words, ...record }) {
   const names = Object.keys(record);
   const whole = names.filter((name) => !/^(c2s|s2c)_/.test(name));
   const directed = names.filter((name) => name.startsWith("c2s_")).map((name) => name.slice(4));
   const side = (prefix) => [`#${prefix}`, (name) => plain(record[`${prefix}_${name}`])];
   const dialog = html("dialog", { close: () => dialog.remove() },
     html("form", { method: "dialog" }, html("button", {}, "Close")),
-    html("h2", {}, `${endpoint(record.client_ip, record.client_port)} → ${endpoint(record.server_ip, record.server_port)}`),
-    html("p", { class: "note" }, "A dash is a value that cannot be known."),
-    html("div", { class: "columns" },
-      table([["Connection", (name) => name], ["", (name) => plain(record[name])]], whole),
-      table([["Direction", (name) => name], side("c2s"), side("s2c")], directed)));
+    html("h2", {}, words.title),
+    html("dl", {}, words.topics.flatMap(([heading, sentences]) => [html("dt", {}, heading), html("dd", {}, lines(sentences))])),
+    html("details", {},
+      html("summary", {}, "All columns"),
+      html("p", { class: "note" }, "A dash is a value that cannot be known."),
+      html("div", { class: "columns" },
+        table([["Connection", (name) => name], ["", (name) => plain(record[name])]], whole),
+        table([["Direction", (name) => name], side("c2s"), side("s2c")], directed))));
   document.body.append(dialog);
   dialog.showModal();
 }

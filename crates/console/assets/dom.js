@@ -33,6 +33,19 @@ export function table(columns, rows, empty) {
     html("table", {}, html("thead", {}, html("tr", {}, head)), html("tbody", {}, rows.map(line))));
 }
 
+// Replaces what `parent` holds, and leaves the page's scroll, each table's, and the focus where they were.
+export function renew(parent, children) {
+  const focused = parent.contains(document.activeElement) ? document.activeElement : null;
+  const identity = (element) => element.getAttribute("href") ?? element.getAttribute("name") ?? element.textContent;
+  const alike = () => (focused ? [...parent.querySelectorAll(focused.localName)].filter((other) => identity(other) === identity(focused)) : []);
+  const tables = () => [...parent.querySelectorAll(".scroll")];
+  const [place, offsets, position] = [alike().indexOf(focused), tables().map((table) => table.scrollLeft), [scrollX, scrollY]];
+  parent.replaceChildren(...children);
+  tables().forEach((table, at) => (table.scrollLeft = offsets[at] ?? 0));
+  scrollTo(...position);
+  (alike()[place] ?? alike()[0])?.focus({ preventScroll: true });
+}
+
 export function showTip(event, lines) {
   const tip = document.getElementById("tip");
   tip.textContent = lines.join("\n");
@@ -63,6 +76,11 @@ export const millis = formatter({ maximumSignificantDigits: 3, maximumFractionDi
 export function bytes(count) {
   const power = Math.min(5, Math.floor(Math.log10(Math.max(1, count ?? 1)) / 3));
   return formatter({ maximumSignificantDigits: 3 }, 1000 ** power, ` ${["", "k", "M", "G", "T", "P"][power]}B`)(count);
+}
+
+export function age(seconds) {
+  const [unit, length] = [["days", 86_400], ["hours", 3600], ["minutes", 60]].find(([, length]) => seconds >= 2 * length) ?? ["seconds", 1];
+  return `${exact(Math.floor(seconds / length))} ${unit}`;
 }
 
 export const share = (part, whole) => (part == null || !whole ? null : (100 * part) / whole);

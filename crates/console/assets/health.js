@@ -11,6 +11,7 @@ const PATIENCE_MS = 3000;
 const UNANSWERED = { error: new Error("There is no answer yet.") };
 
 const stateOf = (text, tone = "") => html("span", { class: `state ${tone}` }, text);
+const breakable = (text) => text && html("span", { class: "name" }, text);
 const flagged = (value, text) => html("span", { class: value > 0 && "warn" }, text);
 
 // Neither half waits for the other: the cluster matters most when the sink is away.
@@ -64,9 +65,9 @@ function nodeHealth({ nodes, leader }) {
     return up ? stateOf(name === "active" ? "up" : name, name === "active" ? "good" : "warn") : stateOf("down", "bad");
   };
   return card("Nodes", "", table([
-    ["Node", (node) => node.name],
-    ["Site", (node) => node.site],
-    ["Address", (node) => node.address],
+    ["Node", (node) => breakable(node.name)],
+    ["Site", (node) => breakable(node.site)],
+    ["Address", (node) => breakable(node.address)],
     ["State", nodeState],
     ["Role", (node) => (node.name === leader ? "leader" : node.voter ? "voter" : "member")],
     ["#Shards", (node) => exact(node.shards)],
@@ -99,13 +100,14 @@ function tapHealth(reported, present) {
   const clock = (tap) => tap.clock_offset_us == null ? null :
     flagged(wrongClock(tap), `${tenths(tap.clock_offset_us)} ± ${tenths(tap.clock_error_us)} ms`);
   const now = [["State", (tap) => tap.now && stateOf(tap.now.state, TAP_TONES[tap.now.state])], ["#Lag now", (tap) => millis(tap.now?.lag_us)]];
-  return card("Taps", "Over the time range, troubled ones first. A tap's name opens the overview of what it saw.", table([
+  return card("Taps", "Over the time range, troubled ones first. A tap's name opens the overview of what it saw. A mirror's loss is the share of the bytes that arrived and that this tap did not show.", table([
     ["Tap", (tap) => html("a", { class: "name", href: linkTo("overview", { tap: tap.tap }) }, tap.tap)],
-    ["Site", (tap) => tap.site],
+    ["Site", (tap) => breakable(tap.site)],
     ...(present ? now : []),
     ["#Connections", (tap) => html("a", { href: linkTo("connections", { tap: tap.tap }) }, exact(tap.connections))],
     ["#Payload", (tap) => bytes(tap.bytes)],
     ["#Capture gaps", (tap) => percent(share(tap.capture_gaps, tap.packets))],
+    ["#Mirror's loss", (tap) => percent(tap.missed_pct)],
     ["#Worst lag", (tap) => fromMillis(tap.max_lag_ms)],
     ["#Feed gaps", (tap) => flagged(tap.feed_gap_ms, fromMillis(tap.feed_gap_ms))],
     ["#Refused", (tap) => flagged(tap.refused, exact(tap.refused))],

@@ -1,6 +1,6 @@
 // All links ranked, and one link's incident: when it lost and delayed packets, and whose they were.
 
-import { chart } from "./chart.js";
+import { chart, unitOf } from "./chart.js";
 import { card, compact, errorCard, exact, html, millis, percent, table, tile } from "./dom.js";
 import { chosen } from "./filters.js";
 import { MINUTE_MS, ask, changed, linkTo, minuteText, objects, problems, report } from "./query.js";
@@ -26,7 +26,7 @@ const worstMinute = (row) =>
 export async function links(asked, showEarly) {
   const sink = await asked;
   if (!sink.latest_minute) return [card("No records yet", "", `Nothing has been exported to ${sink.address}.`)];
-  const question = { ...sink.period, ...chosen() };
+  const question = { ...sink.period, ...chosen(), asn: null };
   return question.link ? oneLink(question, showEarly) : allLinks(question);
 }
 
@@ -47,7 +47,7 @@ async function allLinks(question) {
 }
 
 async function oneLink(question, showEarly) {
-  const [[link], minutes] = await Promise.all([report("links", question), report("links", { ...question, by: "minute" })]);
+  const [[link], minutes] = await Promise.all([report("links", question), report("links", { ...question, by: unitOf(question) })]);
   const all = html("a", { href: changed({ link: null }) }, "Show all links");
   if (!link) {
     return [card("No such link in this range", "", html("p", { class: "warn name" },
@@ -63,7 +63,7 @@ async function oneLink(question, showEarly) {
       tile("Delay", millis(link.delay_mean_us), `${millis(link.delay_min_us)} to ${millis(link.delay_max_us)}`),
       tile("Round trip", millis(link.rtt_mean_us), "end to end, of what crossed it")),
     html("div", { class: "columns" },
-      card("Loss", "Per 100 segments that entered the link. Click a minute to see only that one.", overTime([["lost", (row) => row.lost_pct]], percent)),
+      card("Loss", "Per 100 segments that entered the link. Click a point to see only its time.", overTime([["lost", (row) => row.lost_pct]], percent)),
       card("Delay", "From tap to tap. It includes the offset between their clocks, so trust its changes.",
         overTime([["mean", (row) => row.delay_mean_us], ["highest", (row) => row.delay_max_us]], millis))),
   ];

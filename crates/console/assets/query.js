@@ -48,8 +48,11 @@ export class Refusal extends Error {
   constructor(text) {
     const capital = (words) => words.charAt(0).toUpperCase() + words.slice(1);
     const labelOf = (name) => document.querySelector(`form [name="${name}"]`)?.closest("label").firstChild.textContent || capital(name);
-    const field = (_, value, name) => `“${value}” does not fit the field ${labelOf(name)}`;
-    super(capital(text.replace(/^invalid value '(.*)' for '--([\w-]+)[^']*'/, field).replace(", in quotes for the shell", "")));
+    const [, value, name, cause = text] = text.match(/^invalid value '(.*)' for '--([\w-]+)[^']*'(.*)/) ?? [];
+    // The server takes the peer as a second address.
+    const field = name && labelOf(name === "address" && value !== state().address ? "peer" : name);
+    super(name ? `“${value}” does not fit the field ${field}${cause.replace(", in quotes for the shell", "")}`
+      : capital(cause.replace(/(?<=^| )--([a-z-]+)/g, (_, option) => `the field ${labelOf(option)}`)));
   }
 }
 

@@ -6,7 +6,7 @@ use axum::routing::get;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 
-const ASSETS: [(&str, &str, &str); 13] = [
+const ASSETS: [(&str, &str, &str); 14] = [
     ("/", "text/html; charset=utf-8", include_str!("../assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../assets/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../assets/icon.svg")),
@@ -19,6 +19,7 @@ const ASSETS: [(&str, &str, &str); 13] = [
     ("/heatmap.js", SCRIPT, include_str!("../assets/heatmap.js")),
     ("/links.js", SCRIPT, include_str!("../assets/links.js")),
     ("/overview.js", SCRIPT, include_str!("../assets/overview.js")),
+    ("/rankings.js", SCRIPT, include_str!("../assets/rankings.js")),
     ("/query.js", SCRIPT, include_str!("../assets/query.js")),
 ];
 

@@ -86,6 +86,8 @@ async fn a_filter_that_cannot_apply_is_explained_without_naming_options() {
         ("group=mobile&site=oslo", "not counted by tap or site"),
         ("link=west", "“west” does not fit the field Link"),
         ("from=noon", "“noon” does not fit the field From"),
+        ("view=connections&address=::1&peer=x", "“x” does not fit the field Peer"),
+        ("compare=90s", "The field Compare with earlier must be"),
         ("link=north>west", "No such link in this range"),
         ("group=mobil", "Groups with traffic: mobile."),
     ] {
