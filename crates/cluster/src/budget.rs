@@ -115,8 +115,9 @@ impl Tuning {
         (self.usable_bytes / 16).min(1 << 30)
     }
 
-    /// For one commit. Six times this may be in memory: the commit being made, the one being stored,
-    /// its files being joined, copies from other nodes, shards being loaded or repaired, and files being published.
+    /// For one commit. Six times this may be in memory: the commit being made; those being stored; the newest one's
+    /// files, from when they are joined until there is room among those; copies from other nodes; shards being loaded or
+    /// repaired; and files being published.
     pub fn commit_bytes(&self) -> u64 {
         (self.usable_bytes / 20).clamp(self.usable_bytes.min(LEAST_USABLE_BYTES) / 16, 512 << 20)
     }

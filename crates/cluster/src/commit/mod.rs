@@ -35,7 +35,7 @@ const SHARED_ENTRY_DELTAS: usize = 4096;
 
 /// One node's commits in flight.
 pub(crate) struct Commits {
-    /// The memory for those that are being stored.
+    /// None starts while those that are being stored take this much memory together.
     budget_bytes: u64,
     /// Oldest first. Only the newest can be unsealed.
     in_flight: VecDeque<InFlight>,
@@ -49,13 +49,11 @@ impl Commits {
         Commits { budget_bytes, in_flight: VecDeque::new(), slow_disks: SlowDisks::new(), proposed: None }
     }
 
-    /// Whether a commit of about `bytes` may start. All that are being stored share the memory for one. While there is no
-    /// room the workers go on, and their steps merge into one commit.
-    pub fn has_room(&self, bytes: u64) -> bool {
-        let storing_bytes = self.storing_bytes();
+    /// Whether another commit may start. While none may, the workers go on, and their steps merge into one commit.
+    pub fn has_room(&self) -> bool {
         self.in_flight.len() < MAX_IN_FLIGHT
             && self.in_flight.back().is_none_or(InFlight::is_sealed)
-            && (storing_bytes == 0 || storing_bytes + bytes <= self.budget_bytes)
+            && self.storing_bytes() < self.budget_bytes
     }
 
     /// Asks the workers for a cut, after which they drop the shards in `release`.

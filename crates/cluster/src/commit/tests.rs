@@ -30,7 +30,7 @@ impl Case {
 
     /// Cuts and seals a commit with a delta of `bytes`. Returns whether the shard was to be stored whole.
     fn seal(&mut self, bytes: usize) -> bool {
-        assert!(self.commits.has_room(bytes as u64));
+        assert!(self.commits.has_room());
         self.commits.start(&mut self.cx, 0, Vec::new(), Dates::default());
         let Some(Output::ToWorker(Job::Cut { commit, long_chains, .. })) = self.cx.outputs.pop_back() else {
             panic!("no cut is asked for")
@@ -46,7 +46,7 @@ impl Case {
         }];
         let counters = WorkCounters::new(SECOND, &self.cx.cluster.settings.schedule);
         self.commits.handle_cut(&mut self.cx, Cut { shards, chunks: Vec::new(), counters }, |_| 0);
-        assert!(!self.commits.has_room(0), "the next cut must wait for the seal");
+        assert!(!self.commits.has_room(), "the next cut must wait for the seal");
         self.commits.handle_sealed(&self.cx, Vec::new());
         assert_eq!(self.poll(), []);
         is_whole
@@ -91,9 +91,9 @@ fn four_commits_are_stored_side_by_side_and_all_are_reported() {
     let range = case.commits.range().unwrap();
     assert!((0..9).filter(|&sequence| range.contains(CommitId { node: ME, epoch: 0, sequence })).eq(1..=4));
     let first = case.store(1);
-    assert!(!case.commits.has_room(10), "a restarted node would not doubt a fifth");
+    assert!(!case.commits.has_room(), "a restarted node would not doubt a fifth");
     case.apply(first);
-    assert!(case.commits.has_room(10));
+    assert!(case.commits.has_room());
 }
 
 #[test]
@@ -120,13 +120,11 @@ fn proposals_may_be_lost_or_overtake_each_other() {
 #[test]
 fn commits_share_the_memory_for_one_until_they_are_stored() {
     let mut case = Case::new();
-    let budget_bytes = case.commits.budget_bytes;
-    (0..2).for_each(|_| _ = case.seal(budget_bytes as usize / 4));
-    assert!(case.commits.has_room(budget_bytes / 2) && !case.commits.has_room(budget_bytes / 2 + 1));
+    let half_bytes = case.commits.budget_bytes as usize / 2;
+    (0..2).for_each(|_| _ = case.seal(half_bytes));
+    assert!(!case.commits.has_room());
     case.store(2);
-    assert!(case.commits.has_room(budget_bytes / 4 * 3) && !case.commits.has_room(budget_bytes));
-    case.store(1);
-    assert!(case.commits.has_room(2 * budget_bytes), "one that is too large goes alone");
+    assert!(case.commits.has_room());
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub struct Gathered {
     pub outputs: Vec<Box<Output>>,
     /// The size of all outputs, and of the deltas that have been cut.
     pub bytes: usize,
+    pub records: u64,
     /// How many tasks have added to them.
     pub tasks: usize,
 }

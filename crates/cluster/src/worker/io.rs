@@ -109,9 +109,7 @@ pub struct Progress {
     /// The first shard that is there.
     pub slowest: Option<ShardId>,
     pub changed: bool,
-    /// About how large a commit would be if it were cut now.
-    pub output_bytes: u64,
-    /// Whether to commit at once: the output budget is used up, records were due, or all feeds have ended.
+    /// Whether to commit at once: the output budget is used up, records were due or are very many, or all feeds have ended.
     pub urgent: bool,
     /// Whether a shard waits for a tap, or has not caught up since.
     pub is_waiting: bool,

@@ -49,6 +49,10 @@ use crate::state::{ClusterState, Tap};
 /// Each minute of capture time in a commit makes files of its own, which one Raft entry has to name.
 const MINUTES_PER_CUT: usize = 256;
 
+/// So many records are committed at once, without waiting for the other shards. It is more than a node closes in a batch
+/// at full load. When the feeds' end closes many times that, several files then travel side by side, each to another disk.
+const RECORDS_PER_CUT: u64 = 1_000_000;
+
 /// At most one shard in this many is stored whole in a commit, so that commits stay small.
 const WHOLE_ONE_IN: usize = 24;
 
@@ -61,6 +65,7 @@ pub struct Workers {
     hash_key: [u8; 16],
     /// Analysis pauses when changes and records that wait for a cut take this much.
     output_budget_bytes: usize,
+    records_per_cut: u64,
     /// Oversized shards evict before any more are loaded, since a node that takes shards over has no other room for them.
     tables: TableBudget,
     boot_nonce: u64,
@@ -107,6 +112,7 @@ impl Workers {
             schedule: Arc::new(cluster.settings.schedule.clone()),
             hash_key,
             output_budget_bytes: tuning.commit_bytes() as usize,
+            records_per_cut: RECORDS_PER_CUT,
             tables: TableBudget::new(usize::MAX, tuning.workers, []),
             boot_nonce: 0,
             taps: Arc::default(),
@@ -285,9 +291,10 @@ impl Workers {
     fn report_progress(&mut self) {
         self.progress = self.progress_without_shards();
         self.shards.values().for_each(|shard| shard.add_to(&mut self.progress));
-        self.progress.output_bytes = (self.delta_bytes + self.gathered.bytes) as u64;
+        let is_large = self.gathered.records >= self.records_per_cut;
         let has_ended = self.stepping.is_empty() && self.shards.values().all(|shard| shard.ended);
-        self.progress.urgent = self.progress.changed && (self.is_full() || self.has_due || has_ended);
+        self.progress.urgent =
+            self.progress.changed && (self.is_full() || is_large || self.has_due || has_ended);
         self.emit(Outcome::Progress(self.progress));
     }
 }

@@ -256,6 +256,7 @@ impl Workers {
         self.packets += tracked.packets;
         let gathered = self.gathered_for(id);
         gathered.bytes = gathered.bytes.saturating_add_signed(tracked.output_bytes);
+        gathered.records += tracked.records;
         gathered.tasks += 1;
         gathered.outputs.push(tracked.output);
         let table_bytes = self.shards[&id].sizes.table_bytes;
@@ -279,7 +280,7 @@ impl Workers {
                 self.has_reviewed_all()
             }
         };
-        if is_last_of_its_kind || self.is_full() {
+        if is_last_of_its_kind || self.is_full() || self.gathered.records >= self.records_per_cut {
             self.report_progress();
         }
     }

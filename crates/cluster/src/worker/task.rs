@@ -80,6 +80,7 @@ pub(super) struct Tracked {
     pub change: Change,
     pub has_changed: bool,
     pub packets: u64,
+    pub records: u64,
     pub output: Box<Output>,
     /// By how much the output has grown.
     pub output_bytes: isize,
@@ -117,6 +118,7 @@ impl Task {
                 result.map(|result| Product::Loaded { state, result })
             }
             Work::Track { mut loan, mut change, mut output, labels } => {
+                let records_before = output.counters.totals.records;
                 let before_bytes = output.bytes();
                 let result = crosstap_panic::contain(|| {
                     output.catch_up(&labels, &schedule);
@@ -141,6 +143,7 @@ impl Task {
                             change,
                             has_changed,
                             packets,
+                            records: output.counters.totals.records - records_before,
                             output,
                             output_bytes,
                         }))

@@ -74,6 +74,24 @@ fn cover_minute(worker: &mut Workers, minute: u64) {
     worker.handle(Job::Data { tap: 0, incarnation: 1, data });
 }
 
+/// Gives a shard its first second, with one SYN.
+fn send_syn(worker: &mut Workers, shard: ShardId) {
+    let [client, server] = ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap());
+    let (key, sender) = FlowKey::of(client, server).unwrap();
+    let syn =
+        Packet { key, segment: Segment { time_us: 1, flags: Flags::SYN, sender, ..Segment::default() } };
+    let mut batcher = Batcher::new(Sharding::new([0; 16], 1), SECOND);
+    batcher.push(&syn);
+    batcher.advance(10 * SECOND);
+    let Slice { packets, bytes: slice, .. } = batcher.poll_batch().unwrap().slices.remove(0);
+    let parts = vec![Part { shard, covers_us: SECOND, gaps: Default::default(), slice, packets }];
+    worker.handle(Job::Data {
+        tap: 0,
+        incarnation: 1,
+        data: Data { step_start_us: 0, settled_us: 0, parts },
+    });
+}
+
 fn pass_minute(worker: &mut Workers, minute: u64) {
     cover_minute(worker, minute);
     while worker.work() {}
@@ -206,21 +224,7 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
         found
     };
     turn(&mut cluster, &|worker| {
-        let [client, server] = ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap());
-        let (key, sender) = FlowKey::of(client, server).unwrap();
-        let syn =
-            Packet { key, segment: Segment { time_us: 1, flags: Flags::SYN, sender, ..Segment::default() } };
-        let mut batcher = Batcher::new(Sharding::new([0; 16], 1), SECOND);
-        batcher.push(&syn);
-        batcher.advance(10 * SECOND);
-        let Slice { packets, bytes: slice, .. } = batcher.poll_batch().unwrap().slices.remove(0);
-        let parts =
-            vec![Part { shard: ShardId(0), covers_us: SECOND, gaps: Default::default(), slice, packets }];
-        worker.handle(Job::Data {
-            tap: 0,
-            incarnation: 1,
-            data: Data { step_start_us: 0, settled_us: 0, parts },
-        });
+        send_syn(worker, ShardId(0));
     });
     for _ in 0..2 {
         let (shard, assigned_version) = (ShardId(0), cluster.shard(ShardId(0)).assigned_version);
@@ -232,4 +236,16 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
     assert_eq!(turn(&mut cluster, &|worker| worker.handle(Job::Wait(wait.clone()))), 1);
     assert_eq!(cluster.member(COMMIT.node).last_commit, 3);
     assert_eq!(turn(&mut cluster, &|_| ()), 1, "the frozen connection is lost");
+}
+
+#[test]
+fn very_many_records_are_committed_before_the_other_shards_have_closed_theirs() {
+    let mut worker = worker(&[0; 3]);
+    worker.records_per_cut = 2;
+    (0..3).for_each(|shard| send_syn(&mut worker, ShardId(shard)));
+    let mut taps = worker.taps.clone();
+    Arc::make_mut(&mut taps)[0].until_us = Some(SECOND);
+    worker.handle(Job::Taps { taps, labels: labels() });
+    assert_eq!([(); 2].map(|()| worker.work() && worker.progress.urgent), [false, true]);
+    assert!(worker.has_work());
 }
