@@ -33,6 +33,10 @@ const RESERVED_TAPS: u64 = 16;
 const LINK_BYTES: u64 = 64 * KIB;
 const ACK_STATE_BYTES: u64 = 256;
 
+/// For one node. A restarted node relies on this limit to know which commits may count on its earlier disk, so all nodes
+/// of a cluster must have the same.
+pub const MAX_COMMITS_IN_FLIGHT: usize = 4;
+
 /// With less, commits would be too small to keep up with any traffic.
 const LEAST_USABLE_BYTES: u64 = 12 * MIB;
 

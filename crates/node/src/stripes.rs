@@ -6,14 +6,15 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
 use crosstap_timing::{SECOND, SteadyTime};
 use serde::{Deserialize, Serialize};
 
 const MOST_STRIPES: usize = 4;
 const LEAST_STRIPE_BYTES: usize = 2 << 20;
 
-/// A commit has two pack files for a peer, and those of the last commit may still be on their way.
-const UNFINISHED_PER_PEER: usize = 4;
+/// Each commit in flight has two pack files for a peer, and those of the commit before may still be on their way.
+const UNFINISHED_PER_PEER: usize = 2 * (MAX_COMMITS_IN_FLIGHT + 1);
 /// By then a stripe's fellows have been lost with their links.
 const PATIENCE_US: u64 = 120 * SECOND;
 
@@ -104,7 +105,7 @@ mod tests {
             joiner.add(peer, Stripe { sending, index, count: 2 }, Bytes::new(), now).is_some()
         };
         assert!(!add("b", 0, 1, NOW));
-        assert!((0..5).all(|sending| !add("a", sending, 0, NOW)));
+        assert!((0..=UNFINISHED_PER_PEER as u64).all(|sending| !add("a", sending, 0, NOW)));
         assert_eq!([add("a", 1, 1, NOW), add("a", 0, 1, NOW), add("b", 0, 0, NOW)], [true, false, true]);
         assert!(!add("a", 4, 1, NOW + PATIENCE_US));
         assert_eq!(joiner.0.len(), 1);

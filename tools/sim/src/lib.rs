@@ -20,6 +20,8 @@ mod gaps;
 #[cfg(test)]
 mod half_working;
 mod host;
+#[cfg(test)]
+mod in_flight;
 mod lateness;
 mod links;
 mod marks;

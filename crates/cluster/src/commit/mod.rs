@@ -17,15 +17,12 @@ use crosstap_timing::{RETRY_US, SteadyTime};
 use in_flight::InFlight;
 pub(crate) use timer::CommitTimer;
 
+use crate::budget::MAX_COMMITS_IN_FLIGHT;
 use crate::copies::SlowDisks;
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::{ClusterState, Commit, ShardMode};
 use crate::worker::{Cut, Dates, Job, ShardCut};
-
-/// How many commits a node may have in flight. A restarted node relies on this limit to know which commits may count
-/// on its earlier disk, so all nodes of a cluster must have the same.
-pub(crate) const MAX_IN_FLIGHT: usize = 4;
 
 /// A shard with this many deltas is stored whole, or they would pile up for all of a long idle timeout.
 const LONG_CHAIN: usize = 48;
@@ -51,7 +48,7 @@ impl Commits {
 
     /// Whether another commit may start. While none may, the workers go on, and their steps merge into one commit.
     pub fn has_room(&self) -> bool {
-        self.in_flight.len() < MAX_IN_FLIGHT
+        self.in_flight.len() < MAX_COMMITS_IN_FLIGHT
             && self.in_flight.back().is_none_or(InFlight::is_sealed)
             && self.storing_bytes() < self.budget_bytes
     }

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 use super::fetch::Fetcher;
 use super::scrub::Scrubber;
-use crate::commit::MAX_IN_FLIGHT;
+use crate::budget::MAX_COMMITS_IN_FLIGHT;
 use crate::copies::rule::{CopyRule, holders_where};
 use crate::node::{Context, Output, PackId, RequestId};
 use crate::object::Object;
@@ -62,12 +62,12 @@ impl Copies {
     }
 
     /// Takes the first state that is known to be newer than this process. Each node may have begun its next
-    /// [`MAX_IN_FLIGHT`] commits by then. All others begin later, and cannot have been stored by an earlier process.
+    /// [`MAX_COMMITS_IN_FLIGHT`] commits by then. All others begin later, and cannot have been stored by an earlier process.
     pub fn handle_first_boot(&mut self, cx: &Context) {
         let others = cx.cluster.nodes().filter(|&(node, member)| member.up && node != cx.me);
         self.doubtful = others
             .map(|(node, member)| CommitId { node, epoch: member.epoch, sequence: member.last_commit + 1 })
-            .map(|first| CommitRange { first, count: MAX_IN_FLIGHT as u64 })
+            .map(|first| CommitRange { first, count: MAX_COMMITS_IN_FLIGHT as u64 })
             .collect();
     }
 

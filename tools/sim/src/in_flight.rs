@@ -1,0 +1,89 @@
+//! Faults that meet a node with several commits in flight.
+
+use std::collections::BTreeSet;
+
+use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
+use crosstap_protocol::ids::ShardId;
+use crosstap_timing::{MILLISECOND, SECOND};
+
+use crate::check;
+use crate::host::Bug;
+use crate::scenario::{Fault, Kind, Scenario};
+use crate::workload::Workload;
+use crate::world::{QUANTUM_US, World};
+
+const VICTIM: ShardId = ShardId(1);
+
+/// Holds Raft up until the victim's owner has stored as many commits as it may, and then calls `strike` with that node.
+fn with_a_full_pipeline(strike: impl Fn(&mut World, usize), afterwards: impl Fn(&mut World)) {
+    let mut scenario = Scenario {
+        profile: "carrier,packets=20,data=30%,taps=3,pps=600,duration=40s".into(),
+        ..Scenario::calm(0, 3, 3, 6)
+    };
+    (scenario.layout.step_us, scenario.tuning.commit_interval_us) = (250 * MILLISECOND, 250 * MILLISECOND);
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.run_until(25 * SECOND).unwrap();
+    let owner = world.raft.cluster.shard(VICTIM).owner.unwrap();
+    world.raft.is_stalled = true;
+    world.run_until(27 * SECOND).unwrap();
+    let stored = world.hosts[owner.index()].disk.packs.values().flatten().map(|object| object.id.commit);
+    let in_flight = stored.filter(|&commit| commit.node == owner && !world.raft.cluster.is_decided(commit));
+    let in_flight = BTreeSet::from_iter(in_flight);
+    assert_eq!(in_flight.len(), MAX_COMMITS_IN_FLIGHT);
+
+    strike(world, owner.index());
+    world.run_until(28 * SECOND).unwrap();
+    world.raft.is_stalled = false;
+    while world.now_us < 35 * SECOND {
+        world.run_until(world.now_us + QUANTUM_US).unwrap();
+        assert!(!world.raft.cluster.objects().any(|object| in_flight.contains(&object.id.commit)));
+    }
+    assert!(in_flight.iter().all(|&commit| world.raft.cluster.is_decided(commit)));
+    world.run().unwrap();
+    afterwards(world);
+}
+
+#[test]
+fn a_fencing_voids_every_commit_in_flight() {
+    let pause = |world: &mut World, node| {
+        world.begin(Fault {
+            at_us: world.now_us,
+            for_us: 6 * SECOND,
+            kind: Kind::Pause,
+            node: Some(node),
+            tap: 0,
+        })
+    };
+    with_a_full_pipeline(pause, |world| check::promises(world).unwrap());
+}
+
+#[test]
+fn a_panic_voids_every_commit_in_flight() {
+    let plant = |world: &mut World, _| world.bug = Some(Bug::InSlices { shard: VICTIM, from_us: 0 });
+    with_a_full_pipeline(plant, |world| {
+        assert!(world.raft.cluster.stopped.keys().eq([&VICTIM]));
+        check::promises(world).unwrap();
+    });
+}
+
+/// A batch takes several commits here, and their stores together take longer than the batch lasts.
+#[test]
+fn records_are_on_time_through_a_kill_with_little_memory_and_slow_disks() {
+    let kill = Fault { at_us: 30 * SECOND, for_us: 30 * SECOND, kind: Kind::Kill, node: Some(2), tap: 0 };
+    let mut scenario = Scenario {
+        profile: "carrier,packets=20,data=30%,taps=3,pps=3000,duration=60s".into(),
+        faults: vec![kill],
+        cramped: true,
+        ..Scenario::calm(0, 3, 3, 24)
+    };
+    scenario.tuning.usable_bytes = 600 << 10;
+    scenario.tuning.outbox_bytes = u64::MAX;
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.hosts.iter_mut().for_each(|host| host.disk.delay_us = 400 * MILLISECOND);
+    world.run().unwrap();
+    let totals = world.raft.cluster.totals;
+    assert!(totals.evicted_records > 0 && totals.late_records == 0, "{totals:?}");
+    check::promises(world).unwrap();
+}
