@@ -11,7 +11,7 @@ use crate::track::tracker::Tracker;
 
 /// Keys between two stages of a look-up: page header, entry, the entry's heap blocks, and use.
 const STAGE: usize = 6;
-/// How many keys ahead index buckets are fetched.
+/// How many keys ahead index buckets are fetched. Half way, they are read.
 const BUCKETS_AHEAD: usize = 16;
 /// Keys between two checks of the budget.
 const BUDGET_CHECK_KEYS: usize = 8;
@@ -116,15 +116,24 @@ impl Tracker {
                     _ => in_store!(self, is_v6, |store| store.prefetch_index(hash)),
                 }
             }
+            let halfway = turn.wrapping_sub(BUCKETS_AHEAD / 2);
+            if let Some(BatchKey { packets, .. }) = keys.get(halfway) {
+                let Queued { look_up: LookUp { hash, hint }, is_v6, .. } = &mut queue[halfway];
+                in_store!(self, *is_v6, |store| {
+                    *hint = store.hint(*hash);
+                    if *packets == 1 {
+                        store.prefetch_entries(*hash, *hint);
+                    }
+                });
+            }
             let Some(at) = turn.checked_sub(BUCKETS_AHEAD) else { continue };
-            let Queued { look_up: LookUp { hash, .. }, is_v6, .. } = queue[at];
+            let Queued { look_up, is_v6, .. } = queue[at];
             let syn = batch.only_segment(&keys[at]).filter(|(_, only)| only.flags.any(Flags::SYN));
             let is_taken = syn.is_some_and(|(tap, syn)| match &keys[at].key {
-                FlowKey::V4(key) => self.v4.absorb_single(key, hash, (*tap, syn), &mut self.state),
-                FlowKey::V6(key) => self.v6.absorb_single(key, hash, (*tap, syn), &mut self.state),
+                FlowKey::V4(key) => self.v4.absorb_single(key, look_up, (*tap, syn), &mut self.state),
+                FlowKey::V6(key) => self.v6.absorb_single(key, look_up, (*tap, syn), &mut self.state),
             });
             if !is_taken {
-                let look_up = LookUp { hash, hint: in_store!(self, is_v6, |store| store.hint(hash)) };
                 queue[kept] = Queued { look_up, at: at as u32, is_v6 };
                 kept += 1;
             } else if (at - kept) % BUDGET_CHECK_KEYS == 0 {

@@ -12,9 +12,9 @@ use crosstap_tcp::{HalfOpen, Sighting};
 
 use super::state::TrackerState;
 use crate::booking::lines::{closes_unswept, next_line_us};
-use crate::table::Store;
 use crate::table::entry::Entry;
 use crate::table::hash::KeyHasher;
+use crate::table::{LookUp, SlotHint, Store};
 
 impl<const N: usize> Store<N> {
     /// Takes the next sightings on a key that had no entry in the tables at its look-up, if they are a brief
@@ -45,17 +45,19 @@ impl<const N: usize> Store<N> {
         self.brief.prefetch_index(hash);
     }
 
-    /// Takes a key's only sighting in a step, with no look-up before it, if it is a brief connection.
+    /// Takes a key's only sighting in a step, if it is a brief connection.
     #[inline(always)]
     pub fn absorb_single(
         &mut self,
         key: &[u8; N],
-        hash: u64,
+        LookUp { hash, hint }: LookUp,
         sighting: Sighting,
         state: &mut TrackerState,
     ) -> bool {
         let mut is_known = self.brief.holds(key, hash);
-        self.find(key, hash, |_| is_known = true);
+        if !matches!(hint, SlotHint::Absent) || self.brief.has_moved_any {
+            self.find(key, hash, |_| is_known = true);
+        }
         !is_known && self.begin_brief_of_one(key, hash, sighting, state)
     }
 

@@ -169,11 +169,15 @@ impl Filler<'_> {
         let mut start = 0;
         for (group, &(end, packets)) in ends.iter().enumerate() {
             let (pieces, key) = (&by_key[start..end], &list[groups.first_run(group)].0);
+            let ahead = by_key.get(start + PIECES_AHEAD..).unwrap_or_default();
+            prefetch(&list[groups.first_run((group + PIECES_AHEAD).min(ends.len() - 1))].0);
             if packets < SegmentBatch::FEWEST_IN_LANES {
+                for Listed { piece, slice } in ahead.iter().take(pieces.len()) {
+                    prefetch(self.slices[*slice as usize].1.as_ptr().wrapping_add(piece.start as usize));
+                }
                 self.add_segments(pieces, packets);
                 self.batch.end_segments(&flow_key(*key), packets);
             } else {
-                let ahead = by_key.get(start + PIECES_AHEAD..).unwrap_or_default();
                 self.add_key(&flow_key(*key), pieces, ahead, packets);
             }
             start = end;
