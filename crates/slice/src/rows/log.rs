@@ -22,6 +22,12 @@ pub struct Opening {
 }
 
 impl Log {
+    /// From its first row to its last.
+    pub fn span_us(&self) -> usize {
+        let mut times = self.chunks.iter().flatten().map(Row::time);
+        times.next().zip(times.next_back()).map_or(0, |(first, last)| last.saturating_sub(first) as usize)
+    }
+
     pub fn packets(&self) -> usize {
         self.chunks.iter().map(Vec::len).sum()
     }

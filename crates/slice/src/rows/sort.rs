@@ -10,6 +10,10 @@ use super::Sorted;
 use super::join::Joined;
 use super::log::{Log, Opening};
 
+const AHEAD_ROWS: usize = 256;
+/// A log is dense if its rows are at most so many microseconds apart on average, as an elephant's are.
+const DENSE_US: usize = 8;
+
 /// Working memory for sorting one shard after another.
 #[derive(Default)]
 pub struct Sorter {
@@ -34,6 +38,18 @@ struct Seen {
 
 impl Seen {
     const NEVER: Seen = Seen { time: u32::MAX, lane: 0, tie: 0 };
+
+    #[inline(always)]
+    fn run(self) -> usize {
+        self.lane as usize / Sorted::LANES
+    }
+
+    /// Sets the tie, given the run's previous row if that has the same time.
+    #[inline(always)]
+    fn follow(&mut self, before: Seen) {
+        let tie = before.tie + u32::from(self.lane <= before.lane);
+        self.tie = std::hint::select_unpredictable(before.time == self.time, tie, 0);
+    }
 }
 
 impl Sorter {
@@ -65,7 +81,10 @@ impl Sorter {
         self.lanes.resize(self.rows.len(), 0);
         self.joined.join(level, &log.openings);
         dispatch!(level, _ => self.count(log));
-        dispatch!(level, _ => self.scatter(log));
+        match log.span_us() <= DENSE_US * packets {
+            true => dispatch!(level, _ => self.scatter::<true>(log)),
+            false => dispatch!(level, _ => self.scatter::<false>(log)),
+        }
         self.rows[packets..len].fill(Row::default());
         Sorted {
             keys: &self.joined.keys,
@@ -83,10 +102,12 @@ impl Sorter {
         self.places.resize(self.joined.keys.len(), [0; _]);
         let (places, firsts, mut lanes) =
             (self.places.as_flattened_mut(), &self.joined.lanes[..], &mut self.lanes[..]);
-        for (at, chunk) in log.chunks.iter().enumerate() {
-            let next = log.chunks.get(at + 1).unwrap_or(chunk).as_ptr();
-            let lanes = lanes.split_off_mut(..chunk.len()).expect("there is one for each row");
-            for (at, (row, lane)) in chunk.iter().zip(lanes).enumerate() {
+        let pieces = log.chunks.iter().flat_map(|chunk| chunk.chunks(AHEAD_ROWS));
+        let mut later = pieces.clone().skip(1);
+        for piece in pieces {
+            let next = later.next().unwrap_or(piece).as_ptr();
+            let lanes = lanes.split_off_mut(..piece.len()).expect("there is one for each row");
+            for (at, (row, lane)) in piece.iter().zip(lanes).enumerate() {
                 prefetch(next.wrapping_add(at));
                 *lane = firsts[row.0[Row::NUMBER] as usize] + 2 * u32::from(row.ttl() & 1);
                 places[*lane as usize] += 1;
@@ -95,8 +116,9 @@ impl Sorter {
         places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
     }
 
+    /// In a dense log no predictor can guess which rows tie, but most follow one of their own run.
     #[inline(always)]
-    fn scatter(&mut self, log: &Log) {
+    fn scatter<const IS_DENSE: bool>(&mut self, log: &Log) {
         self.latest.clear();
         self.latest.resize(self.places.len(), Seen::NEVER);
         self.extras.clear();
@@ -107,14 +129,15 @@ impl Sorter {
             let lanes = lanes.split_off(..chunk.len()).expect("there is one for each row");
             for (row, &lane) in chunk.iter().zip(lanes) {
                 let (mut seen, has_extra) = (Seen { time: row.time(), lane, tie: 0 }, row.has(Row::EXTRA));
-                if seen.time == last.time {
+                if IS_DENSE && seen.run() == last.run() {
+                    seen.follow(last);
+                } else if seen.time == last.time {
                     std::hint::cold_path();
-                    self.latest[last.lane as usize / Sorted::LANES] = last;
-                    let own = self.latest[lane as usize / Sorted::LANES];
-                    seen.tie = (own.tie + u32::from(lane <= own.lane)) * u32::from(own.time == seen.time);
-                    if has_extra {
-                        self.extras[extras as usize].1 = seen.tie;
-                    }
+                    self.latest[last.run()] = last;
+                    seen.follow(self.latest[seen.run()]);
+                }
+                if has_extra & (seen.tie != 0) {
+                    self.extras[extras as usize].1 = seen.tie;
                 }
                 let place = &mut places[lane as usize];
                 let out = &mut rows[std::mem::replace(place, *place + 1) as usize];

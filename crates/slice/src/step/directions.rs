@@ -5,7 +5,7 @@
 
 use crosstap_packet::{Flags, Flow, FlowKey, Parsed, Side, prefetch_far};
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u32x8};
+use fearless_simd::u32x8;
 
 use super::group::{Each, GROUP_PACKETS, Group, Route, places};
 use super::logs::Logs;
@@ -121,15 +121,16 @@ impl Directions {
     }
 
     /// Sets the routes of a group that has been hashed, and logs the openings that this takes.
-    pub fn find(&mut self, level: Level, group: &mut Group, logs: &mut Logs) {
-        let missed = dispatch!(level, simd => self.look_up(simd, group));
+    #[inline(always)]
+    pub fn find<S: Simd>(&mut self, simd: S, group: &mut Group, logs: &mut Logs) {
+        let missed = self.look_up(simd, group);
         if missed == 0 {
             return;
         }
-        let cached = missed & dispatch!(level, simd => with_hashes(simd, group));
-        let entered = dispatch!(level, simd => self.enter(simd, group, cached));
+        let cached = missed & with_hashes(simd, group);
+        let entered = self.enter(simd, group, cached);
         let followers = cached & !entered;
-        dispatch!(level, _ => self.open(group, missed & !followers, logs));
+        self.open(group, missed & !followers, logs);
         let last = self.lines.len() - 1;
         for at in places(entered) {
             self.lines[group.hashes[at] as usize & last].route = group.routes[at];

@@ -3,7 +3,7 @@
 //! Rows lie in chunks, which a sealed shard gives back to a pool. So a tap holds little more than one step, however
 //! its traffic moves between the shards, and no row is moved to make room.
 
-use crosstap_packet::{Row, prefetch_far};
+use crosstap_packet::{CACHE_LINE_BYTES, Row, prefetch_far};
 
 use super::StepSize;
 use super::group::{Group, places};
@@ -12,9 +12,11 @@ use crate::rows::{Log, Opening};
 
 /// While the pool is empty, a shard's chunks double from the first size to the second. A quiet tap has many shards too.
 const FIRST_CHUNK_ROWS: usize = 8;
-const CHUNK_ROWS: usize = 256;
+const CHUNK_ROWS: usize = 1024;
+/// A log keeps room to list so many chunks, which is more than a full tap's shard has.
+const KEPT_CHUNK_PLACES: usize = 32;
 /// How far beyond the end of a list its memory is fetched.
-const AHEAD_BYTES: usize = 128;
+const AHEAD_BYTES: usize = 256;
 
 pub struct Logs {
     /// Each shard's last chunk, which its log does not have yet. Every packet needs one, so they lie close together.
@@ -88,7 +90,7 @@ impl Logs {
         let log = &mut self.logs[usize::from(shard)];
         hand_over(&mut old.openings, &mut log.openings);
         hand_over(&mut old.extras, &mut log.extras);
-        old.chunks.shrink_to(CHUNK_ROWS);
+        old.chunks.shrink_to(KEPT_CHUNK_PLACES);
     }
 
     /// Between steps, frees all that it keeps.
@@ -103,14 +105,16 @@ impl Logs {
 fn add_chunk(tail: &mut Vec<Row>, log: &mut Log, pool: &mut Vec<Vec<Row>>) {
     let rows = (2 * tail.len()).clamp(FIRST_CHUNK_ROWS, CHUNK_ROWS);
     let next = pool.pop().unwrap_or_else(|| Vec::with_capacity(rows));
-    [0, AHEAD_BYTES / 2].into_iter().for_each(|bytes| prefetch_far(next.as_ptr().wrapping_byte_add(bytes)));
+    (0..AHEAD_BYTES)
+        .step_by(CACHE_LINE_BYTES)
+        .for_each(|bytes| prefetch_far(next.as_ptr().wrapping_byte_add(bytes)));
     log.chunks.extend(Some(std::mem::replace(tail, next)).filter(|full| !full.is_empty()));
 }
 
 #[inline(always)]
 fn append<T: Copy>(list: &mut Vec<T>, value: &T) {
     list.extend_from_slice(std::slice::from_ref(value));
-    prefetch_far(list.as_ptr_range().end.wrapping_byte_add(AHEAD_BYTES / 2));
+    prefetch_far(list.as_ptr_range().end.wrapping_byte_add(AHEAD_BYTES));
 }
 
 /// Empties `old`, and moves `new` into its memory. It gives some back if an earlier step needed far more, as in a burst.
