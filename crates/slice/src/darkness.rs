@@ -5,8 +5,9 @@
 
 use std::ops::Range;
 
-use crosstap_packet::{Flags, Flow, Parsed};
 use crosstap_timing::{MILLISECOND, SECOND};
+
+use crate::activity::Activity;
 
 /// Traffic is steady once it has gone on for `STEADY_US` with no pause longer than `PAUSE_US`.
 const PAUSE_US: u64 = 300 * MILLISECOND;
@@ -177,65 +178,9 @@ impl Darkness {
     }
 }
 
-/// When connections last had a packet, and whether they are closed. Those that share a place count as one.
-///
-/// A connection has three notes: of its last bare ACK, of its last SYN, and of its last other packet. So a packet costs
-/// one store. A note is a time, above a bit for a FIN or RST.
-pub(crate) struct Activity([u64; 4 * CONNECTIONS]);
-
-const CONNECTIONS: usize = 256;
-
-impl Default for Activity {
-    fn default() -> Activity {
-        Activity([0; _])
-    }
-}
-
-impl Activity {
-    #[cfg(test)]
-    fn handle_packet(&mut self, packet: &Parsed, time_us: u64) {
-        self.note(Activity::connection(&packet.flow), packet, time_us);
-    }
-
-    /// The same for both directions.
-    #[inline(always)]
-    pub fn connection(flow: &Flow) -> u8 {
-        let (addresses, ports) = (flow.addresses, flow.ports as u32);
-        let mix = |word: u32| word.wrapping_mul(0x9e37_79b9);
-        let addresses = mix(addresses.into_iter().fold(0, u32::wrapping_add));
-        (mix((addresses ^ addresses >> 16).wrapping_add(ports >> 16).wrapping_add(ports & 0xffff)) >> 24)
-            as u8
-    }
-
-    #[inline(always)]
-    pub fn note(&mut self, connection: u8, packet: &Parsed, time_us: u64) {
-        // By the flags FIN, SYN and RST, and above them a bit for data: which note it is, and its lowest bit.
-        const NOTES: [[u8; 2]; 16] = {
-            let mut notes = [[0, 1]; 16];
-            let syn = Flags::SYN.0 as usize;
-            (notes[0], notes[8], notes[syn], notes[8 | syn]) = ([1, 0], [0, 0], [2, 0], [2, 0]);
-            notes
-        };
-        let brief = packet.brief();
-        let [note, closes] = NOTES[usize::from(brief.flags().0 & 7) | usize::from(brief.has_data()) << 3];
-        self.0[4 * usize::from(connection) + usize::from(note % 4)] = (time_us << 1) + u64::from(closes);
-    }
-
-    /// Each one's last time, and whether it is closed.
-    fn connections(&self) -> impl Iterator<Item = (u64, bool)> {
-        let notes = self.0.as_chunks().0.iter();
-        notes.map(|&[other, ack, syn, _]| (other.max(ack).max(syn) >> 1, other.max(syn) & 1 != 0))
-    }
-
-    /// When each one began.
-    fn starts_us(&self) -> impl Iterator<Item = u64> {
-        self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| syn >> 1)
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use crosstap_packet::{FlowKey, Packet, Segment};
+    use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Segment};
 
     use super::*;
 

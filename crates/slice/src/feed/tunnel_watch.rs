@@ -8,7 +8,8 @@ use std::ops::Range;
 use crosstap_packet::{Frame, Parsed, Wrapping};
 
 use super::Stretch;
-use crate::darkness::{Activity, Darkness};
+use crate::activity::Activity;
+use crate::darkness::Darkness;
 
 pub(super) struct TunnelWatch {
     darkness: Darkness,
@@ -40,7 +41,7 @@ impl TunnelWatch {
         self.was_busy = None;
         let dark_us = self.darkness.handle_frame(time_us, packet.is_some(), &self.activity);
         if let Some(packet) = packet {
-            self.activity.note(Activity::connection(&packet.flow), packet, time_us);
+            self.activity.handle_packet(packet, time_us);
             self.is_mirror = wrapping == Wrapping::Mirror;
         }
         dark_us

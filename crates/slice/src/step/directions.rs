@@ -10,7 +10,7 @@ use fearless_simd::u32x8;
 use super::group::{Each, GROUP_PACKETS, Group, Route, places};
 use super::logs::Logs;
 use crate::Sharding;
-use crate::darkness::Activity;
+use crate::activity::Activity;
 use crate::rows::Opening;
 
 /// Between these bounds the cache grows to keep a line for each of a step's misses. The most take 16 MiB: packets come in

@@ -7,7 +7,6 @@ use crosstap_packet::{CACHE_LINE_BYTES, Row, prefetch_far};
 
 use super::StepSize;
 use super::group::{Group, places};
-use crate::darkness::Activity;
 use crate::rows::{Log, Opening};
 
 /// While the pool is empty, a shard's chunks double from the first size to the second. A quiet tap has many shards too.
@@ -46,14 +45,11 @@ impl Logs {
         openings.len() as u32 - 1
     }
 
-    /// Logs a group that has its routes, and notes it in the `activity`. Its times count from `origin_us`.
+    /// Logs a group that has its routes.
     #[inline(always)]
-    pub fn add(&mut self, group: &Group, activity: &mut Activity, origin_us: u64) {
-        let (tails, mut with_extras) = (&mut self.tails[..], 0);
-        for at in group.places() {
-            let (packet, route) = (&group.packets[at], &group.routes[at]);
-            activity.note(route.connection, packet, origin_us.wrapping_add(packet.row.time().into()));
-            with_extras |= u64::from(packet.row.has(Row::EXTRA)) << at;
+    pub fn add(&mut self, group: &Group, with_extras: u64) {
+        let tails = &mut self.tails[..];
+        for (packet, route) in group.packets[group.places()].iter().zip(&group.routes) {
             let tail = &mut tails[usize::from(route.shard)];
             while tail.len() == tail.capacity() {
                 add_chunk(tail, &mut self.logs[usize::from(route.shard)], &mut self.pool);

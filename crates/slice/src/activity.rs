@@ -1,0 +1,100 @@
+//! What a tap remembers of its connections, to tell darkness from quiet.
+
+use crosstap_packet::{Flags, Flow, Parsed, Row};
+use fearless_simd::prelude::*;
+use fearless_simd::u32x8;
+
+/// When connections last had a packet, and whether they are closed. Those that share a place count as one.
+///
+/// A connection has three notes: of its last bare ACK, of its last SYN, and of its last other packet. So a packet costs
+/// one store. A note is a time, above a bit for a FIN or RST.
+pub(crate) struct Activity([u64; 4 * CONNECTIONS]);
+
+const CONNECTIONS: usize = 256;
+
+impl Default for Activity {
+    fn default() -> Activity {
+        Activity([0; _])
+    }
+}
+
+impl Activity {
+    #[inline(always)]
+    pub fn handle_packet(&mut self, packet: &Parsed, time_us: u64) {
+        let [kind, closes] = Activity::kind(packet);
+        self.note(Activity::connection(&packet.flow), kind.into(), time_us << 1 | u64::from(closes));
+    }
+
+    /// The same for both directions.
+    #[inline(always)]
+    pub fn connection(flow: &Flow) -> u8 {
+        let (addresses, ports) = (flow.addresses, flow.ports as u32);
+        let mix = |word: u32| word.wrapping_mul(0x9e37_79b9);
+        let addresses = mix(addresses.into_iter().fold(0, u32::wrapping_add));
+        (mix((addresses ^ addresses >> 16).wrapping_add(ports >> 16).wrapping_add(ports & 0xffff)) >> 24)
+            as u8
+    }
+
+    /// Which of its connection's notes a packet replaces, and that note's lowest bit.
+    #[inline(always)]
+    pub fn kind(packet: &Parsed) -> [u8; 2] {
+        // By the flags FIN, SYN and RST, and above them a bit for data.
+        const NOTES: [[u8; 2]; 16] = {
+            let mut notes = [[0, 1]; 16];
+            let syn = Flags::SYN.0 as usize;
+            (notes[0], notes[8], notes[syn], notes[8 | syn]) = ([1, 0], [0, 0], [2, 0], [2, 0]);
+            notes
+        };
+        let brief = packet.brief();
+        NOTES[usize::from(brief.flags().0 & 7) | usize::from(brief.has_data()) << 3]
+    }
+
+    /// The same for these words of eight rows, if their lengths are below 64 KiB.
+    #[inline(always)]
+    pub fn kinds<S: Simd>(sizes: u32x8<S>, control: u32x8<S>) -> [u32x8<S>; 2] {
+        let flags = control & Row::flag(Flags::FIN | Flags::SYN | Flags::RST);
+        let only_acknowledges = (flags | sizes & 0xffff).min(1) ^ 1;
+        let kinds =
+            flags.simd_eq(Row::flag(Flags::SYN)).select(u32x8::splat(sizes.simd, 2), only_acknowledges);
+        [kinds, (flags & Row::flag(Flags::FIN | Flags::RST)).min(1)]
+    }
+
+    #[inline(always)]
+    pub fn note(&mut self, connection: u8, kind: u32, note: u64) {
+        self.0[(4 * usize::from(connection) + kind as usize) % self.0.len()] = note;
+    }
+
+    /// Each one's last time, and whether it is closed.
+    pub fn connections(&self) -> impl Iterator<Item = (u64, bool)> {
+        let notes = self.0.as_chunks().0.iter();
+        notes.map(|&[other, ack, syn, _]| (other.max(ack).max(syn) >> 1, other.max(syn) & 1 != 0))
+    }
+
+    /// When each one began.
+    pub fn starts_us(&self) -> impl Iterator<Item = u64> {
+        self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| syn >> 1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_packet::{Packet, Segment, vector_levels};
+    use fearless_simd::dispatch;
+
+    use super::*;
+
+    #[test]
+    fn vectors_give_the_notes_of_single_packets() {
+        for (flags, len) in (0..=u8::MAX).flat_map(|flags| [0, 1, 256].map(|len| (Flags(flags), len))) {
+            let segment = Segment { flags, len, ip_id: 9, window: !0, ttl: !0, ..Segment::default() };
+            let packet = Parsed::from(&Packet { segment, ..Packet::default() });
+            for level in vector_levels() {
+                let notes = dispatch!(level, simd => {
+                    let [sizes, control] = [Row::SIZES, Row::CONTROL].map(|at| u32x8::splat(simd, packet.row.0[at]));
+                    Activity::kinds(sizes, control).map(|lanes| lanes[0] as u8)
+                });
+                assert_eq!(notes, Activity::kind(&packet), "{segment:?}");
+            }
+        }
+    }
+}
