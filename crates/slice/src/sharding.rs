@@ -3,9 +3,11 @@
 //! The key is the two endpoints, lower first, each as address and port in network byte order: 12 bytes for IPv4 and 36 for
 //! IPv6. With `h` the SipHash-1-3 of those bytes under the cluster's secret, the shard is `(h >> 32) * shards >> 32`.
 
-use std::hash::{BuildHasher, Hasher};
+use std::hash::BuildHasher;
 
 use crosstap_packet::{FlowKey, KeyWords};
+use fearless_simd::prelude::*;
+use fearless_simd::u64x4;
 use foldhash::fast::RandomState;
 use siphasher::sip::SipHasher13;
 
@@ -42,14 +44,23 @@ impl Sharding {
 
     #[inline]
     pub fn shard_of(&self, key: &FlowKey) -> u16 {
-        self.shard_and_hash(&key.words(), matches!(key, FlowKey::V6(_))).0
+        let secret_hash = || SipHasher13::new_with_keys(self.keys.0, self.keys.1).hash(key.as_bytes());
+        self.shard_by(if self.is_secret { secret_hash() } else { self.public_hash(&key.words()) })
     }
 
-    /// Also the half of the hash that the shard does not depend on.
+    /// It depends only on the upper half of a key's hash.
     #[inline(always)]
-    pub(crate) fn shard_and_hash(&self, key: &KeyWords, is_v6: bool) -> (u16, u32) {
-        let hash = if self.is_secret { self.secret_hash(key, is_v6) } else { self.public_hash(key) };
-        ((((hash >> 32) * u64::from(self.shards)) >> 32) as u16, hash as u32)
+    pub(crate) fn shard_by(&self, hash: u64) -> u16 {
+        (((hash >> 32) * u64::from(self.shards)) >> 32) as u16
+    }
+
+    /// The hashes of four keys of one IP version.
+    #[inline(always)]
+    pub(crate) fn hashes<S: Simd>(&self, simd: S, [a, b, c, d]: [&KeyWords; 4], is_v6: bool) -> [u64; 4] {
+        match self.is_secret {
+            true => self.secret_hashes(simd, [a.numbers(), b.numbers(), c.numbers(), d.numbers()], is_v6),
+            false => [self.public_hash(a), self.public_hash(b), self.public_hash(c), self.public_hash(d)],
+        }
     }
 
     /// Only its low half depends on the keys. That half finds runs, so nobody may be able to make it collide.
@@ -65,16 +76,83 @@ impl Sharding {
         hash((ODD, ODD.rotate_left(29))).wrapping_mul(ODD) >> 32 << 32 | hash(self.keys) >> 32
     }
 
+    /// SipHash-1-3, with a key in each lane.
     #[inline(always)]
-    fn secret_hash(&self, key: &KeyWords, is_v6: bool) -> u64 {
-        // Word by word, so that the key stays in registers. A hasher takes words in the processor's byte order.
-        let mut hasher = SipHasher13::new_with_keys(self.keys.0, self.keys.1);
-        let [first, middle @ .., last] = key.numbers();
-        hasher.write_u64(first.to_le());
-        if is_v6 {
-            middle.into_iter().for_each(|word| hasher.write_u64(word.to_le()));
+    fn secret_hashes<S: Simd>(&self, simd: S, [a, b, c, d]: [[u64; 5]; 4], is_v6: bool) -> [u64; 4] {
+        let mut state = SipState::new(simd, self.keys);
+        for at in 0..if is_v6 { 4 } else { 1 } {
+            state.absorb(u64x4::load_array(simd, [a[at], b[at], c[at], d[at]]));
         }
-        hasher.write_u32((last as u32).to_le());
-        hasher.finish()
+        // The last word has the key's last four bytes, and its length in the top byte.
+        let last = u64x4::load_array(simd, [a[4], b[4], c[4], d[4]]);
+        state.absorb(last & u64::from(u32::MAX) | last >> 32 << 56);
+        *state.finish()
+    }
+}
+
+struct SipState<S: Simd>([u64x4<S>; 4]);
+
+impl<S: Simd> SipState<S> {
+    #[inline(always)]
+    fn new(simd: S, (first, second): (u64, u64)) -> Self {
+        let mut words = [u64x4::splat(simd, 0); 4];
+        for (at, text) in b"somepseudorandomlygeneratedbytes".as_chunks().0.iter().enumerate() {
+            words[at] = u64x4::splat(simd, u64::from_be_bytes(*text) ^ [first, second][at % 2]);
+        }
+        SipState(words)
+    }
+
+    #[inline(always)]
+    fn absorb(&mut self, word: u64x4<S>) {
+        self.0[3] ^= word;
+        self.round();
+        self.0[0] ^= word;
+    }
+
+    #[inline(always)]
+    fn finish(mut self) -> u64x4<S> {
+        self.0[2] ^= 0xff;
+        for _ in 0..3 {
+            self.round();
+        }
+        self.0[0] ^ self.0[1] ^ self.0[2] ^ self.0[3]
+    }
+
+    #[inline(always)]
+    fn round(&mut self) {
+        let [a, b, c, d] = self.0;
+        let (a, c) = (a + b, c + d);
+        let (b, d) = (rotate(b, 13) ^ a, rotate(d, 16) ^ c);
+        let (a, c) = (rotate(a, 32) + d, c + b);
+        self.0 = [a, rotate(b, 17) ^ c, rotate(c, 32), rotate(d, 21) ^ a];
+    }
+}
+
+#[inline(always)]
+fn rotate<S: Simd>(words: u64x4<S>, bits: u32) -> u64x4<S> {
+    words << bits | words >> (64 - bits)
+}
+
+#[cfg(test)]
+mod tests {
+    use fearless_simd::dispatch;
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn every_set_of_vector_instructions_gives_the_librarys_hashes() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        for is_v6 in [false, true].repeat(50) {
+            let keys =
+                [(); 4].map(|()| if is_v6 { FlowKey::V6(rng.random()) } else { FlowKey::V4(rng.random()) });
+            let (secret, words) = (rng.random(), keys.map(|key| key.words()));
+            let expected = keys.map(|key| SipHasher13::new_with_key(&secret).hash(key.as_bytes()));
+            for level in crosstap_packet::vector_levels() {
+                let hashes =
+                    dispatch!(level, simd => Sharding::new(secret, 1).hashes(simd, words.each_ref(), is_v6));
+                assert_eq!(hashes, expected, "{level:?}");
+            }
+        }
     }
 }

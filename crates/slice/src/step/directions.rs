@@ -130,7 +130,7 @@ impl Directions {
         let cached = missed & with_hashes(simd, group);
         let entered = self.enter(simd, group, cached);
         let followers = cached & !entered;
-        self.open(group, missed & !followers, logs);
+        self.open(simd, group, missed & !followers, logs);
         let last = self.lines.len() - 1;
         for at in places(entered) {
             self.lines[group.hashes[at] as usize & last].route = group.routes[at];
@@ -176,25 +176,36 @@ impl Directions {
         new
     }
 
-    /// Each IP version has a loop without branches, in which the keyed hashes' long chains of steps overlap.
+    /// Each IP version has loops of its own, since no predictor can guess the version.
     #[inline(always)]
-    fn open(&mut self, group: &mut Group, packets: u64, logs: &mut Logs) {
+    fn open<S: Simd>(&mut self, simd: S, group: &mut Group, packets: u64, logs: &mut Logs) {
         let v6 = places(packets).fold(0, |v6, at| v6 | u64::from(group.packets[at].flow.is_v6()) << at);
-        self.assign_shards(group, packets & !v6, false);
-        self.assign_shards(group, v6, true);
+        self.assign_shards(simd, group, packets & !v6, false);
+        self.assign_shards(simd, group, v6, true);
         for at in places(packets) {
             group.routes[at].opening = logs.open(group.routes[at].shard, &self.openings[at]);
         }
     }
 
     #[inline(always)]
-    fn assign_shards(&mut self, group: &mut Group, packets: u64, is_v6: bool) {
+    fn assign_shards<S: Simd>(&mut self, simd: S, group: &mut Group, mut packets: u64, is_v6: bool) {
+        let Directions { sharding, openings, .. } = self;
         for at in places(packets) {
             let flow = &group.packets[at].flow;
-            let (key, sender) = flow.key_as(is_v6);
-            let (shard, key_hash) = self.sharding.shard_and_hash(&key, is_v6);
-            self.openings[at] = Opening { key, key_hash, sender };
-            group.routes[at] = Route { opening: 0, shard, connection: Activity::connection(flow) };
+            (openings[at].key, openings[at].sender) = flow.key_as(is_v6);
+            group.routes[at].connection = Activity::connection(flow);
+        }
+        while packets != 0 {
+            // If fewer than four are left, the last is repeated.
+            let (mut four, last) = ([0; 4], 1 << packets.ilog2());
+            for at in &mut four {
+                *at = (packets | last).trailing_zeros() as usize % GROUP_PACKETS;
+                packets &= packets.wrapping_sub(1);
+            }
+            let hashes = sharding.hashes(simd, four.map(|at| &openings[at].key), is_v6);
+            for (at, hash) in four.into_iter().zip(hashes) {
+                (group.routes[at].shard, openings[at].key_hash) = (sharding.shard_by(hash), hash as u32);
+            }
         }
     }
 
