@@ -77,6 +77,7 @@ fn with_hashes<S: Simd>(simd: S, group: &Group) -> u64 {
 }
 
 impl Directions {
+    pub const MOST_BYTES: usize = MAX_LINES * size_of::<Line>();
     pub const BYTES_EACH: usize = size_of::<Line>();
 
     pub fn new(sharding: Sharding) -> Directions {
