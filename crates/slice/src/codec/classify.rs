@@ -311,7 +311,7 @@ impl<S: Simd> Coded<S> {
                 (chosen, chosen_raw) = (fits.select(own, chosen), fits.select(raw, chosen_raw));
             }
         });
-        // Shifts by 32 or more differ between instruction sets. Such a symbol is not listed, so its `raws` go unused.
+        // Shifts by 32 or more differ between instruction sets. Such a symbol is wide, so its `raws` go unused.
         let width = chosen & 31;
         self.symbols |= chosen >> 8 << shift;
         self.raws |= low_bits(chosen_raw, width) << (self.widths & 31);

@@ -73,6 +73,16 @@ fn a_released_spool_keeps_every_field() {
     );
 }
 
+/// The codes are part of the format. If this fails, the format needs a new version.
+#[test]
+fn a_spool_of_version_3_keeps_every_field() {
+    assert_holds(include_bytes!("../samples/version-3.spool"), include_str!("../samples/version-1.txt"));
+    assert_holds(
+        include_bytes!("../samples/version-3-traffic.spool"),
+        include_str!("../samples/traffic.txt"),
+    );
+}
+
 fn assert_holds(spool: &[u8], listing: &str) {
     let mut reader = SpoolReader::new(Cursor::new(spool)).unwrap();
     let mut packets = Vec::new();
