@@ -20,9 +20,11 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const ROUND_FRAMES: usize = 65_536;
 const LAPS: u64 = 8;
 
-fn cpu_ns() -> i64 {
-    let time = clock_gettime(ClockId::ProcessCPUTime);
-    time.tv_sec * 1_000_000_000 + time.tv_nsec
+/// Of the process, and of this thread.
+fn cpu_ns() -> [i64; 2] {
+    [ClockId::ProcessCPUTime, ClockId::ThreadCPUTime]
+        .map(clock_gettime)
+        .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec)
 }
 
 fn true_clocks(wall_us: u64) -> Reading {
@@ -65,8 +67,9 @@ fn main() -> anyhow::Result<()> {
     }
     batched += guard.close().batches.iter().map(|batch| batch.packets()).sum::<u64>();
     anyhow::ensure!(batched == LAPS * frames.len() as u64, "only {batched} packets are in the batches");
-    let (rate, each_ns) =
-        (batched as f64 / began.elapsed().as_secs_f64(), (cpu_ns() - began_cpu_ns) as f64 / batched as f64);
-    println!("{:.1} M packets/s, {each_ns:.1} ns of CPU each", rate / 1e6);
+    let rate = batched as f64 / began.elapsed().as_secs_f64() / 1e6;
+    let [all_ns, own_ns] =
+        [0, 1].map(|clock| (cpu_ns()[clock] - began_cpu_ns[clock]) as f64 / batched as f64);
+    println!("{rate:.1} M packets/s, {all_ns:.1} ns of CPU each, {own_ns:.1} of them on the feed's thread");
     Ok(())
 }

@@ -34,8 +34,8 @@ const ROUND: Duration = Duration::from_millis(5);
 const IN_FLIGHT_NS: u64 = 20_000_000;
 /// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
 const CARD_COUNTER_DELAY_US: u64 = 2_500_000;
-/// A backlog is read in rounds of this much capture time, so that the kernel gets its first blocks back early.
-const BACKLOG_ROUND_NS: u64 = 10_000_000;
+/// A round takes at most so many of a ring's blocks, so that the kernel gets the first of a backlog back early.
+const ROUND_BLOCKS: usize = 128;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InterfaceOptions {
@@ -79,10 +79,6 @@ pub struct Interface {
     waiting: Merge,
     /// Those of the rounds that may still be in use, each with its watermark.
     given: VecDeque<(Arc<Frames>, u64)>,
-    /// Every frame that entered a ring before this time has been collected.
-    covered_ns: u64,
-    /// The last round has left blocks that the next can read at once.
-    has_backlog: bool,
     started_us: u64,
     /// Every frame before this time has been given out.
     watermark_ns: u64,
@@ -149,8 +145,6 @@ impl Interface {
             losses: Losses::default(),
             waiting: Merge::new(options.rings),
             given: VecDeque::new(),
-            covered_ns: opening_ns,
-            has_backlog: false,
             started_us: wall_clock_ns() / 1000 + 1,
             watermark_ns: opening_ns,
             last_round: Instant::now(),
@@ -175,7 +169,7 @@ impl Interface {
     /// Earlier rounds may still be in use, but the rings have that much less room until they are dropped.
     pub fn poll(&mut self) -> Result<Round, CaptureError> {
         let mut list = self.release();
-        if !self.has_backlog {
+        if !self.rings.iter().any(|ring| ring.has_backlog) {
             std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
         }
         self.last_round = Instant::now();
@@ -246,10 +240,10 @@ impl Interface {
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
         let future_ns = now_ns + 1_000_000_000;
         let has_stepped_back = now_ns < self.last_round_ns;
-        let enough_ns = if has_stepped_back { u64::MAX } else { self.covered_ns + BACKLOG_ROUND_NS };
+        let most_blocks = if has_stepped_back { usize::MAX } else { ROUND_BLOCKS };
         let (mut covered_ns, mut lost) = (now_ns, 0);
         for (index, ring) in self.rings.iter_mut().enumerate() {
-            covered_ns = covered_ns.min(ring.collect(now_ns, enough_ns, |found| {
+            covered_ns = covered_ns.min(ring.collect(now_ns, most_blocks, |found| {
                 let (stamp_ns, offset) = (found.stamp_ns, found.offset);
                 if found.received_as.is_some_and(|protocol| !self.handlers.handle_frame(protocol, stamp_ns)) {
                     self.losses.handle_unhandled(stamp_ns);
@@ -284,8 +278,6 @@ impl Interface {
                 time_ns
             }));
         }
-        self.covered_ns = covered_ns;
-        self.has_backlog = covered_ns >= enough_ns && self.rings.iter().any(|ring| ring.has_backlog);
         lost += self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
         let due_ns = match has_stepped_back {
             // The clock has stepped back. Waiting for it to catch up would fill the rings.

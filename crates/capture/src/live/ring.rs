@@ -18,8 +18,6 @@ const BLOCK_BYTES: usize = 64 << 10;
 /// times its blocks, however light the traffic.
 const RETIRE_MS: u32 = 30;
 
-/// So many finished blocks are no backlog, however much time they span.
-const ROUTINE_BLOCKS: usize = 2;
 const PREFETCH_BYTES: usize = 2048;
 
 const BLOCK_HEADER: usize = offset_of!(tpacket_block_desc, hdr);
@@ -144,12 +142,12 @@ impl Ring {
     }
 
     /// Takes over the blocks that the kernel has finished. `found` gets each frame,
-    /// and returns the time that it gives the frame. It leaves a backlog's blocks that lie beyond `enough_ns`.
+    /// and returns the time that it gives the frame. It takes no more than `most_blocks`.
     ///
     /// Returns a time, at most `now_ns`, before which no further frame entered the ring. That comes
     /// from the unfinished block itself, so a late retire timer can delay it but not make it wrong.
-    pub fn collect(&mut self, now_ns: u64, enough_ns: u64, mut found: impl FnMut(Found) -> u64) -> u64 {
-        let least_held = self.held.len() + ROUTINE_BLOCKS;
+    pub fn collect(&mut self, now_ns: u64, most_blocks: usize, mut found: impl FnMut(Found) -> u64) -> u64 {
+        let held_before = self.held.len();
         self.has_backlog = false;
         while self.held.len() < self.blocks {
             let block = (self.oldest_block + self.held.len()) % self.blocks;
@@ -161,9 +159,9 @@ impl Ring {
                 }
                 break;
             }
-            if self.held.len() >= least_held && (enough_ns..now_ns).contains(&self.covered_ns) {
+            if self.held.len() - held_before == most_blocks {
                 self.has_backlog = true;
-                return self.covered_ns;
+                return self.covered_ns.min(now_ns);
             }
             let mut offset =
                 (block * BLOCK_BYTES) as u32 + self.block_field(block, FIRST_FRAME).load(Ordering::Relaxed);
