@@ -48,7 +48,7 @@ enum State {
         committed_us: u64,
         ack_states: Vec<AckState>,
     },
-    /// Handed over in the commit in flight.
+    /// Handed over in a commit in flight.
     Released,
     /// Its deltas are intact but this release cannot decode them.
     Unreadable,
