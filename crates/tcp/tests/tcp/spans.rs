@@ -180,13 +180,13 @@ fn transfer(rng: &mut StdRng) -> Vec<Sighting> {
     sent
 }
 
-/// One direction at up to three taps in series, with their own clocks. A tap may fall silent for a while.
+/// One direction at up to three taps in series, with their own clocks. A tap may fall silent for a while, or for good.
 fn in_series(sent: &[Sighting], side: Side, rng: &mut StdRng) -> Vec<Sighting> {
     let (mut shown, first_tap) = (Vec::new(), 4 * rng.random_range(0..2));
     for hop in 0..*[0, 1, 1, 1, 2, 2, 2, 3].choose(rng).unwrap() {
         let offset_ms = *[0.0, 0.0, 0.2, -3.0, 40.0, -250.0, 250.0].choose(rng).unwrap();
         let start = rng.random_range(0..3 * sent.len());
-        let silent = start..start + rng.random_range(1..100);
+        let silent = start..start + if rng.random_bool(0.7) { rng.random_range(1..100) } else { sent.len() };
         let seen =
             sent.iter().enumerate().filter(|(at, own)| own.segment.sender == side && !silent.contains(at));
         shown.extend(
