@@ -13,7 +13,8 @@ use openraft::async_runtime::WatchReceiver;
 
 use crate::Machine;
 use crate::boot::is_quorum;
-use crate::membership::{answers, hand_over};
+use crate::membership::{hand_over, has_answered};
+use crate::rpc::Dialer;
 use crate::types::{Name, Raft, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -28,6 +29,8 @@ const DISK_FACTOR: u32 = 4;
 const MEMORY: Duration = Duration::from_secs(300);
 /// How long it then stays out of elections, which its longer log would win.
 const STAND_BACK: Duration = Duration::from_secs(4);
+/// For how long a voter counts as running after its last answer. On a narrow link, answers cease before an entry is overdue.
+const ANSWER_MEMORY: Duration = Duration::from_secs(3);
 /// For how long a voter's disk counts as slow after it has said so.
 const SLOW_DISK_MEMORY: Duration = Duration::from_secs(10);
 
@@ -46,7 +49,7 @@ impl SlowDisks {
     }
 }
 
-pub async fn watch<M: Machine>(raft: &Raft<M>, slow_disks: &SlowDisks) -> Infallible {
+pub async fn watch<M: Machine>(raft: &Raft<M>, dialer: &Dialer) -> Infallible {
     let mut backlog = Backlog::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
@@ -60,12 +63,18 @@ pub async fn watch<M: Machine>(raft: &Raft<M>, slow_disks: &SlowDisks) -> Infall
         if !backlog.check(log) {
             continue;
         }
-        if others_could_lead(&metrics, slow_disks) {
+        if others_could_lead(&metrics, &dialer.slow_disks) {
             tracing::warn!("this node leads, and steps down: its entries do not reach most voters in time");
             backlog.step_down();
             stand_back(raft);
             hand_over(raft, None).await;
-            tokio::time::sleep(STAND_BACK).await;
+            // There may be no heir, and then any message that trickles through would put the election off.
+            dialer.is_mute.send_replace(true);
+            _ = raft
+                .wait(Some(STAND_BACK))
+                .metrics(|metrics| !metrics.state.is_leader(), "a successor")
+                .await;
+            dialer.is_mute.send_replace(false);
         }
     }
 }
@@ -83,7 +92,7 @@ pub fn stand_back<M: Machine>(raft: &Raft<M>) {
 /// A voter that is far behind counts, since it can vote, and the leader's link may be why it is behind.
 pub fn others_could_lead(metrics: &RaftMetrics<Types>, slow_disks: &SlowDisks) -> bool {
     is_quorum(metrics.membership_config.membership(), |name| {
-        *name != metrics.id && answers(metrics, name) && !slow_disks.contains(name)
+        *name != metrics.id && has_answered(metrics, name, ANSWER_MEMORY) && !slow_disks.contains(name)
     })
 }
 

@@ -189,7 +189,7 @@ impl<M: Machine> Driver<M> {
             }
             tokio::select! {
                 never = membership::reconcile(local, raft) => never,
-                never = crate::backlog::watch(raft, &local.dialer.slow_disks) => never,
+                never = crate::backlog::watch(raft, &local.dialer) => never,
             }
         };
         tokio::select! {

@@ -131,14 +131,14 @@ fn heirs(group: &Membership, leader: &Name, caught_up: &BTreeSet<Name>) -> Vec<N
     group.voter_ids().filter(|name| can_elect && name != leader && caught_up.contains(name)).collect()
 }
 
-pub fn answers(metrics: &RaftMetrics<Types>, name: &Name) -> bool {
+pub fn has_answered(metrics: &RaftMetrics<Types>, name: &Name, within: Duration) -> bool {
     let answered = metrics.heartbeat.as_ref().and_then(|answered| answered.get(name)?.as_ref());
-    answered.is_some_and(|at| at.elapsed() < CAUGHT_UP_SILENCE)
+    answered.is_some_and(|at| at.elapsed() < within)
 }
 
 fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
     let peers = metrics.replication.iter().flatten().filter(|(name, held)| {
-        answers(metrics, name)
+        has_answered(metrics, name, CAUGHT_UP_SILENCE)
             && held
                 .as_ref()
                 .is_some_and(|held| Some(held.index + CAUGHT_UP_ENTRIES) >= metrics.last_log_index)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use crosstap_net::{Client, Pool, Reader, Service, Target, Tls, Writer};
 use crosstap_timing::{NEW_LINK_US, OLD_LINK_US, PROPOSAL_US};
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Seats, Word};
@@ -23,6 +24,8 @@ pub struct Dialer {
     pub own_address: Option<Address>,
     pub seats: Seats,
     pub slow_disks: SlowDisks,
+    /// While it is set, no entry or heartbeat is sent, and those on their way are given up.
+    pub is_mute: watch::Sender<bool>,
     /// Where else than in the group peers may be: by the configuration, or as they have said themselves.
     others: Mutex<BTreeMap<Name, BTreeSet<Address>>>,
 }
@@ -50,7 +53,17 @@ impl Dialer {
         let (pool, seats) = (Pool::new(client.clone()), Seats::new(me.clone()));
         let others = seeds.iter().map(|seed| (seed.name.as_str().into(), [seed.address.clone()].into()));
         let others = Mutex::new(others.collect());
-        Self { client, pool, store, seeds, own_address, seats, slow_disks: SlowDisks::default(), others }
+        Self {
+            client,
+            pool,
+            store,
+            seeds,
+            own_address,
+            seats,
+            slow_disks: SlowDisks::default(),
+            is_mute: watch::Sender::new(false),
+            others,
+        }
     }
 
     /// A wrong address does no harm: the others are still tried, and the certificate says who answers.

@@ -100,7 +100,14 @@ impl RaftNetworkV2<Types> for Client {
         request: AppendEntriesRequest<Types>,
         option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        match self.call(Request::Append(request), &option).await? {
+        let mut is_mute = self.network.dialer.is_mute.subscribe();
+        let muted = async { drop(is_mute.wait_for(|&is_mute| is_mute).await) };
+        let response = tokio::select! {
+            biased;
+            () = muted => Err(Unreachable::new(&io::Error::other("this leader has stepped down"))),
+            response = self.call(Request::Append(request), &option) => response,
+        };
+        match response? {
             Response::Append { result, has_slow_disk } => {
                 if has_slow_disk {
                     self.network.dialer.slow_disks.note(&self.peer);
