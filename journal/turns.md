@@ -17,7 +17,7 @@ so the tap's account is a sum of times.
 
 ## What failed
 **Asking for every step.** That adds a round trip to every batch, and allows one step in each round trip. In the simulator's test of starved nodes, where taps' messages take 4 s,
-healthy taps were blamed and 807 of 1,867 records were partial. Standing turns mended that, and light load now sends no request at all.
+the cluster fell behind and 807 of 1,867 records were partial. Standing turns mended that, and light load needs no requests.
 
 **Counting turns in bytes, by the measured rate.** The limit was the best delivery rate of 10 s, times 200 ms or three round trips. Bytes are counted a message at a time, and the best rate is
 seen just when no copies arrive. So up to 36 of 42 simulated taps sent at once, where 12 were meant to. A count needs no estimate, and is the same at any scale.
@@ -36,3 +36,29 @@ These ran with one commit in flight and slices of format 2. Each cell has the wo
 | 4 turns | 27.4, 27.4, 27.6 | 31.1, 31.1, 33.2 |
 
 Four turns do best, but a simulated stream has no slow start and a simulated tap no link of its own. So we kept the larger number.
+
+## What the limit on senders gains by itself
+These ran with four commits in flight and slices of format 3, with and without the limit. Copies were then a larger part of the bytes, so the lower rows
+use `--pps 120000 --packets 1500 --usable-kib 6144`.
+
+| | Kill | Site cut |
+|---|---|---|
+| All taps at once | 31.7, 28.9, 29.6, 28.7, 31.2 | 35.6, 37.0, 35.5, 43.5, 39.3 |
+| 12 turns | 30.7, 28.5, 35.5, 26.9, 32.9 | 36.7, 36.7, 36.5, 38.2, 37.9 |
+| More slices: all at once | 25.8, 27.8, 27.6 | 35.7, 35.4, 33.1 |
+| More slices: 12 turns | 25.8, 27.5, 27.1 | 31.7, 36.6, 32.3 |
+| More slices: 4 turns | not run | 30.4, 29.8, 28.7 |
+| More slices: credit, one rationed commit, format 2 | not run | 30.7, 32.0, 31.7 |
+
+**So turns gained 2 s after a kill with one commit in flight, and nothing beyond the noise with four.** No build with 12 turns kept the deadline after this site cut.
+The last row's links are wider, since headroom is a multiple of a build's own traffic.
+
+A simulated copy has one stream where a real one has up to four, so a real large copy's share of the link is nearer to that with 4 turns. Only real links can settle the number.
+If copies are slow there, lower it first.
+
+With links a fifth too narrow for 96 s (`none --headroom 0.8`), the worst delay was 74 to 93 s with the limit and 70 to 78 s without. Two seeds of five had partial records either way, which we did not trace.
+
+## Costs and checks
+- An idle link carries four messages a second from the node, where credit made it eight. The processor time was not measured.
+- An hour of sparse traffic, `carrier,taps=3,pps=20,packets=20,duration=60m`, replays into three local nodes in 0.9, 1.2 and 1.6 s, against 1.1, 1.1 and 1.3 s with credit. The machine was busy, and the builds differ in more than turns.
+- Most simulated steps fit a standing turn. So 120 seeds also ran without any, and again with 30 kB of memory for turns. Only 2620007 failed, as it does with credit, for [a known reason](bugs/refused-within-max-lag.md).

@@ -47,9 +47,14 @@ But that commit lacked a copy, and copies need no leader. Nodes now report that 
 | Six runs each, on a busy machine | From the election to the fencing | Worst delay, s |
 |---|--:|---|
 | Before | 5.1 s | 28.5, 29.0, 29.0, 29.3, 30.4, 34.8 |
-| Now | 2.1 to 2.6 s | 26.1, 26.4, 26.4, 26.5, 26.7, 27.3 |
+| With that | 2.1 to 2.6 s | 26.1, 26.4, 26.4, 26.5, 26.7, 27.3 |
 
 In the worst run the election came only after 10 s: followers went on hearing a leader that had lost its lease. The likely reason is that a call which is given up closed its link,
-after which the kernel still delivers it. Such links are now reset. The usual election is no sooner for that, and six runs cannot show that the slow one is gone.
+after which the kernel still delivers it. Such links are now reset. That alone showed no gain: one of the next five runs had its election after 11 s, and a worst delay of 33.0 s.
+
+**The third cause.** In both slow runs the leader never stepped down. It did so only if most other voters had answered within 0.8 s, and on such a link their answers cease first.
+A voter now counts for 3 s after its last answer. The leader then also sends no entry or heartbeat until it has a successor, for up to 4 s.
+Fourteen runs side by side all passed, with worst delays of 26.3 to 27.1 s. Two of the 17 runs before had the slow election, so that is evidence and no proof.
+The price: if one of three voters dies, and an entry is overdue within 3 s for another reason, no entry commits for those 4 s.
 
 `a_leader_on_a_narrow_link_goes_in_time_though_…` and `a_new_leader_does_not_time_a_stalled_copy_afresh_…` in `crates/cluster` test the rule.

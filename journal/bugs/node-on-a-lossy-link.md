@@ -24,3 +24,10 @@ It still takes the shards of a node that dies.
 
 **Tests.** `probation_grows_while_failures_recur` and `a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_taps`. The second replaces
 an assertion that one node's word for a silent tap excuses it.
+
+**In the fault test.** `half-lossy-leader` and `half-lossy-follower` drop 30% of a node's packets each way for 35 s. In 18 runs on three builds no record was late, and the worst delay was 27.3 s.
+So a tester's one late run of 13 has not been reproduced, nor explained. A lossy follower still makes sound leaders hand over every 7 s or so, and each starts the timers for cut-off nodes afresh.
+
+The runs showed another fault: a lossy *leader* fenced sound nodes, in one run of two. It did so before a voter's report could say that the node was still heard, so it now waits for one.
+Then it did so in one run of four, probably because the voter had to hear the leader too. That is no longer asked. In one of the five runs since, the request to take over itself took over a second,
+and the leader went on to propose a fencing. That made no record late, but it fails the scenario.
