@@ -16,7 +16,7 @@ bound, though: with per-packet spraying it nears a row for each connection. So t
 site, pair, group), each bounded by the number of names. This was reasoned, not built. The price is that a group cannot be
 split by tap, and `report` says so rather than guess.
 
-There are no percentiles, since a histogram for each pair would multiply the files. A ready query gives them from records.
+There are no percentiles, since a histogram for each pair would multiply the files. A ready query gives them from records. The other rows [have since got them](next-questions.md).
 
 ## Roll-ups
 
@@ -53,7 +53,7 @@ Generated traffic fills fewer pairs. With `bench --nodes 1 --profile full,scale=
 0d5078f and 12.4 MB at 24b4a45. So there they nearly tripled.
 
 A distant store adds its latency, and the 250 MB that such a report fetches. That was not measured. Time grows with the
-range, so a month takes minutes; roll-ups of hours would be the next step.
+range, so a month takes minutes; [digests](digests.md) have since changed that.
 
 ## Cost on the workers
 

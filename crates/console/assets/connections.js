@@ -116,7 +116,7 @@ function searchForm() {
   return html("form", { submit }, FIELDS.map(field), html("button", { type: "submit" }, "Search"));
 }
 
-const endpoint = (address, port) => html("span", { class: "endpoint" }, address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`);
+const endpoint = (address, port) => (address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`);
 const plain = (value) => (value == null ? null : [value].flat().join(", ") || "none");
 const lines = (items, tone) => items.map((item) => html("div", { class: tone }, item));
 
@@ -130,14 +130,13 @@ const isUpToDate = (record) => ["fin", "reset", "open"].includes(record.ending);
 function recordTable(records, empty) {
   const atLeast = (r, text) => (isUpToDate(r) ? text : `≥ ${text}`);
   const resent = (r) => [r.c2s_retransmissions, r.s2c_retransmissions].map((count) => (count == null ? exact(count) : atLeast(r, exact(count)))).join(" / ");
+  const beginning = (r) => (r.resumed_from ? `continues from ${r.resumed_from.slice(5, 19).replace("T", " ")}` : concluded(r, "handshake"));
   return table([
     ["Last seen", (r) => html("button", { title: "Explain this connection", click: () => showRecord(r) }, r.last_seen.slice(5, 19).replace("T", " "))],
     ["#Lasted", (r) => atLeast(r, `${exact(Math.round((Date.parse(r.last_seen) - Date.parse(r.first_seen)) / 1000))} s`)],
     ["Ending", (r) => (isUpToDate(r) ? r.ending : `${r.ending}, may have gone on`)],
-    ["Client", (r) => endpoint(r.client_ip, r.client_port)],
-    ["Server", (r) => endpoint(r.server_ip, r.server_port)],
-    ["Handshake", (r) => (r.resumed_from ? `continues from ${r.resumed_from.slice(5, 19).replace("T", " ")}` : concluded(r, "handshake"))],
-    ["Path", (r) => concluded(r, "path")],
+    ["Client, server", (r) => lines([endpoint(r.client_ip, r.client_port), endpoint(r.server_ip, r.server_port)], "endpoint")],
+    ["Handshake, path", (r) => lines([beginning(r), concluded(r, "path")])],
     ["Out at", (r) => lines(r.c2s_taps)],
     ["Back at", (r) => lines(r.s2c_taps)],
     ["#Payload", (r) => atLeast(r, bytes(r.c2s_bytes + r.s2c_bytes))],

@@ -3,18 +3,17 @@
 import { html } from "./dom.js";
 import { changed, go, state } from "./query.js";
 
-// [parameter, label, width, example]
-const FILTERS = [["site", "Site", 9], ["tap", "Tap", 16], ["group", "Group", 11], ["asn", "AS number", 6], ["link", "Link", 22, "upstream>downstream"]];
-const TIMES = [["from", "From (UTC)", 16, "2027-01-05 09:30"], ["to", "To (UTC)", 16, "the latest minute"], ["range", "Range", 4, "1h"]];
-
-const COMPARE = ["compare", "Compare with earlier", 8, "1d"];
+// [parameter, label, example]
+const FILTERS = [["site", "Site"], ["tap", "Tap"], ["group", "Group"], ["asn", "AS number"], ["link", "Link", "upstream>downstream"]];
+const TIMES = [["from", "From (UTC)", "2027-01-05 09:30"], ["to", "To (UTC)", "the latest minute"], ["range", "Range", "1h"]];
+const COMPARE = ["compare", "Compare with earlier", "such as 1d"];
 
 // `names` are the filters that the view takes from this form.
 export function showFilters(names) {
   const taken = (fields) => fields.filter(([name]) => names.includes(name));
   const fields = [...taken(FILTERS), ...TIMES, ...taken([COMPARE])];
-  const field = ([name, label, size, placeholder]) =>
-    html("label", {}, label, html("input", { name, size, placeholder, value: state()[name] ?? "", spellcheck: "false" }));
+  const field = ([name, label, placeholder]) =>
+    html("label", {}, label, html("input", { name, placeholder, value: state()[name] ?? "", spellcheck: "false" }));
   const submit = (event) => {
     event.preventDefault();
     go(changed(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim() || null]))));

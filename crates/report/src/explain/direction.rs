@@ -4,7 +4,7 @@ use crosstap_export::Labels;
 use crosstap_record::{Direction, Record};
 
 use super::tap_names;
-use super::units::{bytes, counted, listed, number, rate};
+use super::units::{bytes, counted, number, rate};
 
 pub struct Way<'a> {
     pub record: &'a Record,
@@ -36,13 +36,11 @@ impl Way<'_> {
                 bytes(missed)
             )
         });
-        [self.loss(), resent, Some(self.volume()), self.window(), reordered, missed, Some(self.taps())]
-            .into_iter()
-            .flatten()
-            .collect()
+        let rest = [resent, Some(self.volume()), self.window(), reordered, missed, Some(self.taps())];
+        self.loss().into_iter().chain(rest.into_iter().flatten()).collect()
     }
 
-    fn loss(&self) -> Option<String> {
+    fn loss(&self) -> Vec<String> {
         let Direction { lost_before_tap, lost_between_taps, lost_after_tap, lost_between, .. } = *self.own;
         let name = |tap| self.labels.tap_name(tap);
         let [first, last] = match (&self.own.taps[..], self.order()) {
@@ -63,17 +61,17 @@ impl Way<'_> {
             (lost_after_tap, format!("after {last}")),
         ];
         let phrase = |(lost, place): (Option<u32>, String)| {
-            Some(format!("{} lost {place}", number(lost.filter(|&lost| lost > 0)?)))
+            Some(format!("{} lost {place}.", number(lost.filter(|&lost| lost > 0)?)))
         };
-        let lost = listed(&Vec::from_iter(places.into_iter().filter_map(phrase)));
-        match (lost.is_empty(), lost_before_tap, lost_after_tap) {
-            (true, None, _) if self.record.is_attempt() => None,
-            (true, None, _) => Some("Loss cannot be told.".into()),
-            (true, _, None) => Some(format!("Loss after {last} cannot be told. None was seen before it.")),
-            (true, ..) => Some("No loss seen.".into()),
-            (false, _, None) => Some(format!("{lost}. Loss after {last} cannot be told.")),
-            (false, ..) => Some(format!("{lost}.")),
+        let mut sentences = Vec::from_iter(places.into_iter().filter_map(phrase));
+        match (sentences.is_empty(), lost_before_tap, lost_after_tap) {
+            _ if self.record.is_attempt() => {}
+            (true, None, _) => sentences.push("Loss cannot be told.".into()),
+            (_, _, None) => sentences.push(format!("Loss after {last} cannot be told.")),
+            (true, ..) => sentences.push("No loss seen.".into()),
+            (false, ..) => {}
         }
+        sentences
     }
 
     fn volume(&self) -> String {
@@ -107,6 +105,8 @@ impl Way<'_> {
             (1, _) => format!("Seen at {all}."),
             (2, Some([up, down])) => format!("Seen at {up}, then at {down}."),
             (_, Some([up, down])) => format!("Seen at {all}, with {up} before {down}."),
+            // Without a count of loss between them, they may have shared the packets out.
+            (_, None) if self.own.lost_between_taps.is_none() => format!("Seen at {all}."),
             (_, None) => format!("Seen at {all}, in an order that the record does not show."),
         }
     }
