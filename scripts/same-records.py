@@ -49,8 +49,15 @@ def answers(crosstap: Path, sink: Path, exit_code: int) -> dict[str, object]:
     for report in REPORTS if found["records"] != "none" else []:
         result = run(crosstap, "report", *report.split(), sink, "--format", "jsonl")
         result.check_returncode()
-        found[f"report {report}"] = sorted(result.stdout.splitlines())
+        found[f"report {report}"] = [json.loads(line) for line in result.stdout.splitlines()]
     return found
+
+
+def agree(old: object, new: object) -> bool:
+    """A report's rows may come in any order, and may have gained columns."""
+    if isinstance(old, list) and isinstance(new, list) and old:
+        old, new = (sorted(str([row.get(column) for column in old[0]]) for row in rows) for rows in (old, new))
+    return old == new
 
 
 @dataclass
@@ -68,13 +75,13 @@ class Comparison:
                 answers(build, sink, run(build, "analyze", *arguments, "--out", sink).returncode)
                 for build, sink in [(self.old, scratch / "old"), (self.new, scratch / "new")]
             )
-            found = [answer for answer in old if old[answer] != new.get(answer)]
+            found = [answer for answer in old if not agree(old[answer], new.get(answer))]
             if isinstance(source, str) and old["records"] == "none":
                 found.append("there is no record to compare")
             if self.with_cluster and isinstance(source, str):
                 exit_code = run(self.new, "demo", *arguments, "--dir", scratch / "demo").returncode
                 cluster = answers(self.new, scratch / "demo/records", exit_code)
-                found += [f"the cluster's {answer}" for answer in old if old[answer] != cluster.get(answer)]
+                found += [f"the cluster's {answer}" for answer in old if not agree(old[answer], cluster.get(answer))]
             return found
 
     def generate(self, profile: str, scratch: Path) -> list[str | Path]:
