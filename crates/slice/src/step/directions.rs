@@ -134,10 +134,14 @@ impl Directions {
         self.open(simd, group, missed & !followers, logs);
         let last = self.lines.len() - 1;
         for at in places(entered) {
-            self.lines[group.hashes[at] as usize & last].route = group.routes[at];
+            // Field by field, as they were just written. One wide load would wait for all stores to the logs.
+            let (kept, route) = (&mut self.lines[group.hashes[at] as usize & last].route, &group.routes[at]);
+            (kept.opening, kept.shard, kept.connection) = (route.opening, route.shard, route.connection);
         }
         for at in places(followers) {
-            group.routes[at] = group.routes[group.routes[at].opening as usize % GROUP_PACKETS];
+            let Route { opening, shard, connection } =
+                group.routes[group.routes[at].opening as usize % GROUP_PACKETS];
+            group.routes[at] = Route { opening, shard, connection };
         }
         self.misses += entered.count_ones() as usize;
         if self.needed_lines() > self.lines.len() {
