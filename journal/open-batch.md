@@ -1,5 +1,7 @@
 # Bounding a tap's open batch
 
+Since [rows](rows-at-the-tap.md), a step takes less memory, and its parts are joined without decoding.
+
 ## Problem
 A tap keeps a step as heads and directions until it ends, which takes seven times the memory of its slices. Nothing bounded that.
 Two seconds of 4 M SYNs a second took an agent to 2.2 GB, whatever `--buffer` said.
