@@ -12,7 +12,7 @@ use bytes::Bytes;
 
 /// Direct transfers must be aligned to the disk's blocks, in the file and in memory.
 const BLOCK_BYTES: usize = 4096;
-const WRITE_BYTES: usize = 2 << 20;
+const WRITE_BYTES: usize = 1 << 20;
 /// Smaller reads go through the cache, since they often share a block or follow each other.
 const LEAST_DIRECT_READ_BYTES: usize = 64 << 10;
 

@@ -11,7 +11,7 @@ use crosstap_timing::{SECOND, SteadyTime};
 use serde::{Deserialize, Serialize};
 
 const MOST_STRIPES: usize = 4;
-const LEAST_STRIPE_BYTES: usize = 2 << 20;
+const LEAST_STRIPE_BYTES: usize = 512 << 10;
 
 /// Each commit in flight has two pack files for a peer, and those of the commit before may still be on their way.
 const UNFINISHED_PER_PEER: usize = 2 * (MAX_COMMITS_IN_FLIGHT + 1);
@@ -82,7 +82,7 @@ mod tests {
 
     #[test]
     fn stripes_are_even_and_join_in_any_order() {
-        for (lens, count) in [(&[20, 0, 7][..], 1), (&[20, 5 << 20], 2), (&[20, 3 << 20, 0, 9 << 20, 1], 4)] {
+        for (lens, count) in [(&[20, 0, 7][..], 1), (&[20, 5 << 18], 2), (&[20, 3 << 20, 0, 9 << 20, 1], 4)] {
             let parts: Vec<Bytes> =
                 lens.iter().map(|&len| (0..len).map(|at| (at % 251) as u8).collect()).collect();
             let (stripes, mut joiner) = (cut(7, parts.clone()), Joiner::default());

@@ -2,7 +2,7 @@
 //!
 //! A connection is *brief* if it is half open, alone on its key, carries no mark, has had all its packets within
 //! one step, and will close before it has to be booked. Nothing happens to it until it expires. So it is appended
-//! to a `log`, where it costs no removal, no change tracking and half the memory.
+//! to a log (`table::brief`), where it costs no removal, no change tracking and half the memory.
 //!
 //! Whatever else befalls it, such as another packet or an eviction, first *moves* it into the compact table. So a key
 //! is never in both, and all rules are written for the tables alone.

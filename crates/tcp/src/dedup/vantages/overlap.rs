@@ -53,7 +53,7 @@ impl Overlap {
 
 impl Vantages {
     pub(super) fn overlap_at(&self, at: usize) -> Option<Overlap> {
-        self.extras.as_ref()?.overlap.filter(|overlap| usize::from(overlap.vantage) == at)
+        self.extras.as_ref()?.overlap.as_deref().copied().filter(|overlap| usize::from(overlap.vantage) == at)
     }
 
     /// Takes in a sighting that has just been scored, and returns whether it belongs to the overlap. Once the vantages
@@ -66,8 +66,11 @@ impl Vantages {
         sender: &mut HalfConnection,
     ) -> bool {
         if self.in_series() {
-            if let Some(overlap) =
-                self.extras.as_ref().and_then(|extras| extras.overlap).filter(|_| self.series_score.is_firm())
+            if let Some(overlap) = self
+                .extras
+                .as_ref()
+                .and_then(|extras| extras.overlap.as_deref().copied())
+                .filter(|_| self.series_score.is_firm())
             {
                 self.take_back(overlap, sender);
             }
@@ -85,7 +88,7 @@ impl Vantages {
             let has_skipped = sighting.segment.len > 0 && !carries_on;
             own.has_joining_packet =
                 (own.has_joining_packet && !has_skipped) || (overlaps && is_joining_packet);
-            self.edit_extras(|extras| extras.overlap = Some(own));
+            self.edit_extras(|extras| extras.overlap = Some(Box::new(own)));
         }
         overlaps
     }

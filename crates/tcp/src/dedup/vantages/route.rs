@@ -157,7 +157,7 @@ impl Vantages {
         }
         if is_late && !is_syn {
             // The earlier TTLs do not compare with the new vantage's.
-            self.edit_extras(|extras| extras.former_ttls.clear());
+            self.edit_extras(|extras| extras.former_ttls = Box::default());
             let cut = self.cut_link();
             self.settle_losses(context.ack);
             self.edit_extras(|extras| cut.into_iter().for_each(|link| extras.link(link).holds_flight = true));

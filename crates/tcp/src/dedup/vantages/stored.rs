@@ -32,7 +32,7 @@ impl Stored for Extras {
                 3 => self.left_out.put(out),
                 4 => self.join.put(out),
                 5 => self.lost_syns.put(out),
-                6 => self.former_ttls.put(out),
+                6 => self.former_ttls.to_vec().put(out),
                 _ => self.overlap.put(out),
             }
         }
@@ -57,7 +57,7 @@ impl Stored for Extras {
             left_out: part(present, input)?,
             join: part(present, input)?,
             lost_syns: part(present, input)?,
-            former_ttls: part(present, input)?,
+            former_ttls: part::<Vec<_>>(present, input)?.into(),
             overlap: part(present, input)?,
         })
     }

@@ -47,8 +47,9 @@ impl Vantages {
         }
         if ![ttl, 0].contains(&former) && is_settled(segment, context) && !self.had_ttl(tap, former) {
             self.edit_extras(|extras| {
-                extras.former_ttls.truncate(MAX_FORMER_TTLS - 1);
-                extras.former_ttls.insert(0, (tap, former));
+                let earlier = extras.former_ttls.iter().copied();
+                extras.former_ttls =
+                    [(tap, former)].into_iter().chain(earlier).take(MAX_FORMER_TTLS).collect();
             });
         }
         Some(at)
