@@ -123,6 +123,8 @@ These are by arithmetic, and were not built:
 | IPv6 keys without their zero words | 2% | Keys would no longer be copied and skipped in bulk. |
 | Widths in bytes by one shuffle, in place of varints | none | The control bytes cost what the varints' length bits do, and writing the numbers is only 3% of the tracker's time. |
 
+[Smaller deltas](smaller-deltas.md) goes on from here.
+
 ### Fuzzing
 The `connection` fuzzer ran 3.3 M inputs and the `delta` fuzzer 1 M, with assertions and no sanitiser. The second found one overflow, where a damaged count of
 packets was booked. It is a panic only in builds that check overflow, and is mended.

@@ -98,6 +98,27 @@ full,scale=0.00166,taps=14,duration=52s --shards 16 --step 2s --export` at once 
 Busy connections pay for a pointer and a header. One that falls silent after a patch is packed only at the end of that round, so the peak did not fall at all. Packing those sooner would
 have held the tables near 1.9 MB, for yet more CPU.
 
+## In 0.7.0
+The fixes took `bench` to about 450 B. At most 445 was required, and the goal was still 350. **It now shows 426 and 427 B, so the margin is thin and 350 is missed.**
+
+The machine was shared and often overloaded. A run that falls behind queues slices, and then shows from 470 to over 1,000 B, so only runs that kept up are listed. The smaller slices of format 3 are in all of them.
+
+An allocator that noted the callers of all blocks from 3,600 B found 73 MB in smaller blocks in each node, and 52 MB in larger ones at their peak: 20 of a step's slices, 10 of deltas, 9 in the exporters,
+and most of the rest in indexes and scratch. A node had 160 MiB resident, and 16 when idle. Tables, slices, deltas and exporters come to about 370 B a connection, so no allocator that keeps its peak reaches 350.
+
+| attempt | resident, B | nodes' CPU | kept |
+|---|--:|--:|---|
+| [Smaller deltas](smaller-deltas.md), room for exactly three vantages, and parallel timing in a box: tables of 251 B, not 257 | 420 on an idle machine; 478 | | yes |
+| With that, a row group's buffer of its own size, and logs of patches and batches of rows that grow in smaller steps | 446 | | yes |
+| With that, extras in 128 B, not 168; stripes from 1 MiB on, not 4; and writes of 1 MiB, not 2 | 427, 426 | | yes |
+| Pages of 1,024 rows in Parquet | no gain seen | files 1% larger | no |
+| Threads keep no full pages, and collect more often | 468 | | no |
+| No huge pages | 394, 472 | +4%, +5%, side by side | no |
+| Return every free range over 128 KiB at once | 370, 385, 381 | the kernel's share rises from 10% to between 17 and 21% | no |
+
+The reason for the smaller stripes is that a block of 2 to 4 MB needs a nearly empty chunk of the allocator's, so it comes on top of the slices' peak instead of reusing it. The three changes of that row were not run alone,
+and the first three rows differ by no more than the runs of one build do.
+
 ## The guide's smallest size
 `bench --nodes 2 --shards 1024` made no record partial with 256 MiB at ea96e91. It needed 320 at 0209a84, and 336 at aa811d1. Its tables take 114 MiB a node, but each shard had an equal budget, and the fullest is some
 15% above the mean. And 256 MiB gave them only 96. **Three changes together win it back**, with no partial record in three runs at 256 MiB, on two seeds. The tables took up to 118 MiB, so a full resume window would not fit:
