@@ -75,3 +75,40 @@ stayed the same. Ranges are of runs made side by side.
 A live generator also passed each block of 256 µs through two other threads. It now hands 64 drafts at a time to the agent's thread, which renders them into its own cache.
 Three live taps with their generators went from 130 to 109 ns a packet. On the test machines a full tap now takes 0.85 to 1.45 cores, by the machine, and two thirds of that is still the generator.
 The profile is flat: each tap simulates 1.5 packets for each that it sees.
+
+### A third pass
+The aim was half the time, with the same frames and truth. `tests/generator/digests.rs` now pins both for nine profiles. **It reached 1.1 to 1.4 times the speed, not 2.**
+
+valgrind counted 840 instructions and 3.2 mispredicted branches a frame on one of `bench`'s taps. For each frame a tap simulates 0.16 windows, most of one segment.
+A window's segment or ACK needs two SplitMix draws, which are 22 instructions, and about 100 more to decide its fate. So the simulation alone cannot go much
+below 250 instructions a frame in scalar code.
+
+The times are user seconds of the whole `speed` example, with all versions sharing one core of a busy Zen 5. That treats them alike, but spoils their caches,
+and flatters the slowest, which ends alone. Each row includes those above it.
+
+| step | instructions | mispredicted | `bench`'s tap | full tap, with the burst |
+|---|--:|--:|--:|--:|
+| before | 840 | 3.2 | 7.72 | 7.99 |
+| frames from a table of 16 layouts, without branches; one counting sort; a ring of slots | | | 6.46 | 7.19 |
+| a window is one function, compiled for each sender, with a short way for segments in order | 665 | 1.7 | 6.00 | 6.83 |
+| connections stay in their places, and the calendar holds their numbers | | | 5.34 | 6.85 |
+| the next block is fetched line by line while this one is rendered | | | 5.23 | 6.73 |
+| a push fetches three lines ahead, not one | | | 5.22 | 6.55 |
+| a connection is four aligned lines; a 32-bit window | 649 | 1.6 | 5.24 | 6.63 |
+
+| dropped | result |
+|---|---|
+| compiling for x86-64-v3 | 3%, which does not pay for choosing at run time |
+| a window of one segment compiled by itself | within 1% |
+| blocks of 0.5 to 2 ms; chunks of 256 sightings | within noise |
+| chunks of 16 sightings | 20% slower |
+
+Alternating runs of the first and last version, in ns a frame, with a load average of 70 to 120 on 32 cores:
+
+| profile | before | after |
+|---|---|---|
+| `syn-burst,packets=288,duration=10s,burst-at=2s` | 125, 112, 99, 93, 106, 89 | 92, 87, 117, 69, 71, 93 |
+| `full,scale=0.01,taps=14,duration=50s` | 141, 95, 86, 83, 84, 61 | 71, 50, 78, 64, 55, 52 |
+
+The medians' ratios are 1.14 and 1.43, and the best runs' 1.29 and 1.22. A full tap gains less because it waits for memory: its sightings wait too long to stay in the cache.
+Half of what is left is the window's simulation. Not built: sightings of 32 bytes that name their connection, and drawing a window's numbers with AVX-512.
