@@ -11,7 +11,7 @@ unfinished block until it fills or a timer retires it, and with fanout there is 
   their ring.
 - **The clock is read before the drop counters.** Every loss before the watermark is then declared before the
   watermark passes it. The gap starts at the last watermark, which errs on the side of `partial`.
-- **Sort an index, not merge ring heads.** Several CPUs share a ring, so a ring is not quite in order.
+- **Sort an index, not merge ring heads.** Several CPUs share a ring, so a ring is not quite in order. [Later](live-cores.md) each ring got its own.
 - **Rings are read every 5 ms.** poll(2) reports a ring readable for as long as the reader holds its latest block, and
   the merge holds blocks. An idle tap costs 0.4% of a core.
 - **Sockets start with a filter that keeps nothing.** Between `bind` and joining the fanout group each would get its own

@@ -36,6 +36,9 @@ const IN_FLIGHT_NS: u64 = 20_000_000;
 const CARD_COUNTER_DELAY_US: u64 = 2_500_000;
 /// A round takes at most so many of a ring's blocks, so that the kernel gets the first of a backlog back early.
 const ROUND_BLOCKS: usize = 128;
+/// A ring that has been read this far ahead of another gives one block a round, since its frames would only wait.
+/// That happens once a full ring has spilled into it.
+const FAR_AHEAD_NS: u64 = 100_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InterfaceOptions {
@@ -240,9 +243,15 @@ impl Interface {
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
         let future_ns = now_ns + 1_000_000_000;
         let has_stepped_back = now_ns < self.last_round_ns;
-        let most_blocks = if has_stepped_back { usize::MAX } else { ROUND_BLOCKS };
+        let backlogs = self.rings.iter().filter(|ring| ring.has_backlog);
+        let far_ns = backlogs.map(|ring| ring.covered_ns + FAR_AHEAD_NS).min().unwrap_or(u64::MAX);
         let (mut covered_ns, mut lost) = (now_ns, 0);
         for (index, ring) in self.rings.iter_mut().enumerate() {
+            let most_blocks = match () {
+                _ if has_stepped_back => usize::MAX,
+                _ if ring.covered_ns > far_ns => 1,
+                _ => ROUND_BLOCKS,
+            };
             covered_ns = covered_ns.min(ring.collect(now_ns, most_blocks, |found| {
                 let (stamp_ns, offset) = (found.stamp_ns, found.offset);
                 if found.received_as.is_some_and(|protocol| !self.handlers.handle_frame(protocol, stamp_ns)) {

@@ -54,7 +54,8 @@ pub(super) struct Ring {
     oldest_block: usize,
     /// The latest frame time in each.
     held: VecDeque<u64>,
-    covered_ns: u64,
+    /// Every frame that entered the ring before this time has been collected.
+    pub covered_ns: u64,
     /// Whether [`Ring::collect`] has left finished blocks.
     pub has_backlog: bool,
 }

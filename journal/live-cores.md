@@ -1,0 +1,67 @@
+# Several cores for one interface
+
+## Problem
+One thread did nine tenths of a live agent's work. By its CPU time it managed 6.5 M packets/s, or 4.4 M SYNs/s, and a 40 Gb/s mirror has 6.25 M before any burst.
+The aim was 2.5 times as much on four cores as on one, with the same records. **On a busy machine we measured about twice as much.** An idle one has not been tried.
+
+## Options
+
+| | for | against |
+|---|---|---|
+| `PACKET_FANOUT_HASH`, with a feed for each ring | Nothing is shared | An elephant, a GRE tunnel or an ERSPAN session lands in one ring. Darkness, the clock guard and ERSPAN's numbers each need all of a tap's frames. A full ring cannot spill |
+| A feed for each thread, which takes turns of time | Even load for any traffic | Each thread opens each direction anew, and the logs must be merged by time. The same three need a serial pass anyway |
+| **One feed, with helpers before and behind it** | The same bytes from any number of threads, and no rule is written twice | Finding directions and logging stay on one thread |
+
+Only the last was built. The rings stay spread by receiving CPU, which is for the kernel's sake.
+
+**Roofline.** On one core a packet of a full tap took 16 ns to parse, 23 to find and log, and 25 to seal. Reading and merging the rings adds 20 to 30.
+With 3 ns to copy, the feed's thread keeps 26 ns. So the limit is 2.5 times behind the interface, and about 3.4 on it, if threads do not slow each other.
+
+## The design
+- **Sealing threads** start when a large step closes, and end with it. They also join its parts, which took a quarter of the feed thread's profile in a SYN flood.
+- **The next round is read during this one.** A round owns its list of frames, and the kernel gets its blocks back once it is dropped.
+- **The crew parses pieces of 1,024 frames.** The feed's thread takes any piece that nobody has begun, so it does not wait for a helper that gets no core.
+- Rounds of under 16,384 frames get no help, and steps of under 100,000 packets no thread. Recordings and generated taps start none.
+
+## What we tried
+
+| | result |
+|---|---|
+| The feed's usual loop, copying each frame's parsed packet | 12 to 13 ns a frame on the feed's thread, nearly as much as parsing. It ran about 100 instructions, so prefetching did not help |
+| **Stretches**, whose checks the helper sums up, taken whole or not at all | 3 ns |
+| Reading a backlog in short rounds, into one sorted list | Quadratic: a slow ring runs far ahead, and its frames were merged again in every round. Half of all time |
+| **A queue for each ring**, merged only when due | 5% |
+| Rounds of 10 ms of a backlog | Below 1.6 M frames/s they were too small to get help. They are now 128 blocks of each ring |
+| Holding back a ring that is 100 ms ahead, as after a spill | 157 and 132 ns a frame in all, against 190 and 147. It came after the runs below |
+| Fetching two lines of each frame ahead | VXLAN's parsing took 150 ns on a crowded machine, and 55 with all its headers fetched |
+
+## Measured
+The machine was a virtual Zen 5 of 32 hardware threads, with a load average of 13 to 50 on the others and 1.8% steal. Which threads share a core is hidden, and
+one thread's own rate varied twofold. `experiments/live-cores/all.sh` repeats the runs on the interface and behind it.
+
+**On an interface**, `run.py` sends to a veth pair, stops the real agent, fills 4 GiB of rings with 14 M frames, and times the agent until it is idle.
+Our senders reached only 1.3 M frames/s, so this is the rate at which a backlog goes, and not a sustained one. No node ran, so TLS is not in it.
+A few hundred frames of each run were lost while the agent stood, and their batches were lossy. The single-threaded agent lost some too.
+**Behind it**, the `crew_speed` example plays frames from memory into batches without a pause.
+
+| M packets/s | one core | four | ratio |
+|---|---|---|--:|
+| veth, carrier traffic | 4.3, 8.6, 5.5 | 13.2, 11.7, 9.8 | 2.1 |
+| veth, lone SYNs | 3.3 | 6.5 | 2.0 |
+| behind, a full tap | 12.1 | 25.1 | 2.1 |
+| behind, lone SYNs | 4.7 | 11.4 | 2.4 |
+| behind, one elephant | 19.9 | 21.2 | 1.1 |
+
+An earlier series gave 0.9 to 2.0, with a load average of 90 to 400, cores that were not reserved, and the rounds of 10 ms.
+On two cores the full tap went from 14.0, 13.1 and 17.6 to 20.4, 21.7 and 30.3. Help costs CPU while it lasts: 97 ns a packet for 82 behind the interface.
+At 20,000 frames/s the agent took 3.8, 3.5 and 3.7 µs a frame, against 3.8, 3.3 and 3.0 before these changes and the new codec. No helper runs there.
+
+A live pipe took 12.8 and 7.5 M frames/s on four cores, against 4.2 and 5.0 at 80ce08a3. Its reading in bursts and the new codec are part of that.
+The sealing thread alone gave 9.1 on two cores for 6.1 on one.
+
+## What does not scale
+- **An elephant's shard** is sealed by one thread. It no longer stops the capture meanwhile, and 20 M packets/s is four times a 40 Gb/s connection.
+- **ERSPAN** is parsed and put in order on the feed's thread, which was about half of its profile. So are GRE and segments that offload has merged.
+- **A tap with named tunnels and plain UDP** parses stretches with such UDP again, since the tunnels' darkness needs those frames.
+
+The next step would be to hash a SYN's key in the helpers: opening directions is the largest part of the feed's thread in a flood.
