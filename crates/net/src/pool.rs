@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -20,11 +21,13 @@ pub struct Pool {
     client: Client,
     /// By node name.
     idle: Mutex<HashMap<String, Vec<Halves>>>,
+    /// The calls since closed links were last looked for.
+    unswept_calls: AtomicUsize,
 }
 
 impl Pool {
     pub fn new(client: Client) -> Pool {
-        Pool { client, idle: Mutex::default() }
+        Pool { client, idle: Mutex::default(), unswept_calls: AtomicUsize::new(0) }
     }
 
     /// Runs `exchange` on an idle link. If there is none, or it fails, or it is silent for `old_link_wait`,
@@ -61,11 +64,15 @@ impl Pool {
         };
         let (answer, link) = attempts.await?;
         let mut idle = self.idle();
-        // A node that has left is never called again, so nothing else would notice that it has closed its links.
-        idle.retain(|_, links| {
-            links.retain_mut(|(reader, _)| reader.recv(0).now_or_never().is_none());
-            !links.is_empty()
-        });
+        // A node that has left is never called again, so nothing else would notice that it has closed its links. A leader
+        // calls every node for each entry, so it looks only once in as many calls as there are nodes.
+        if self.unswept_calls.fetch_add(1, Relaxed) + 1 >= idle.len() {
+            self.unswept_calls.store(0, Relaxed);
+            idle.retain(|_, links| {
+                links.retain_mut(|(reader, _)| reader.recv(0).now_or_never().is_none());
+                !links.is_empty()
+            });
+        }
         let links = idle.entry(target.name.clone()).or_default();
         if links.len() < IDLE_LINKS_PER_NODE {
             links.push(link);

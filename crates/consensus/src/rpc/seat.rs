@@ -61,7 +61,10 @@ impl Seats {
     /// What to tell `peer`: of all seats, or only of its own and this one.
     pub fn tell(&self, peer: &Name, of_all: bool) -> Word {
         let known = self.known.borrow();
-        let told = known.latest.iter().filter(|(name, _)| of_all || [peer, &self.me].contains(name));
+        if of_all {
+            return known.clone();
+        }
+        let told = [peer, &self.me].into_iter().filter_map(|name| known.latest.get_key_value(name));
         Word { own: known.own, latest: told.map(|(name, tenure)| (name.clone(), *tenure)).collect() }
     }
 
