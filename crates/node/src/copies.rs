@@ -20,7 +20,7 @@ use crosstap_protocol::messages;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::disk::Disk;
 use crate::pack::{self, Pack};
@@ -35,6 +35,11 @@ const SERVED_AT_ONCE: usize = 8;
 
 /// One commit's deltas and its files. While the disk has not taken them, the peer's next pack file stays unread.
 const STORED_AT_ONCE: usize = 2;
+
+/// A link that has had no call for this long is closed, or every pair of nodes would keep several.
+const IDLE_LIMIT: Duration = Duration::from_secs(3);
+/// The same for stores. It outlasts a wait for a tap, so that the commit after one needs no handshake.
+const STORES_IDLE_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -170,7 +175,9 @@ impl Peers {
             })
             .or_insert_with(|| {
                 let (queue, calls) = mpsc::unbounded_channel();
-                let session = CallSession { node: node.clone(), calls, first: None };
+                let idle_limit =
+                    if matches!(request, Request::Store(_)) { STORES_IDLE_LIMIT } else { IDLE_LIMIT };
+                let session = CallSession { node: node.clone(), calls, first: None, idle_limit };
                 tokio::spawn(self.client.clone().run(session));
                 queue
             });
@@ -195,6 +202,7 @@ struct CallSession {
     calls: mpsc::UnboundedReceiver<Call>,
     /// The call for which the link is being made.
     first: Option<Call>,
+    idle_limit: Duration,
 }
 
 impl Session for CallSession {
@@ -210,7 +218,7 @@ impl Session for CallSession {
     }
 
     async fn use_link(&mut self, link: Link, _: Duration) {
-        if let Err(error) = send_calls(link, self.first.take(), &mut self.calls).await {
+        if let Err(error) = send_calls(link, self.first.take(), &mut self.calls, self.idle_limit).await {
             self.fail_calls(error);
         }
     }
@@ -233,6 +241,7 @@ async fn send_calls(
     link: Link,
     first: Option<Call>,
     calls: &mut mpsc::UnboundedReceiver<Call>,
+    idle_limit: Duration,
 ) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let (sent, mut awaited) = mpsc::unbounded_channel();
@@ -254,6 +263,7 @@ async fn send_calls(
                 biased;
                 Some(call) = awaited.recv() => call,
                 _ = reader.recv(0) => anyhow::bail!("the peer closed the link"),
+                () = sleep(idle_limit) => return Ok(()),
             };
             let frame = timeout(limit, reader.recv(MAX_PACK_BYTES)).await??;
             let _ = reply.send(frame.context("the peer closed the link")?);
