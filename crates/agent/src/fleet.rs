@@ -1,8 +1,11 @@
 //! Any number of taps in one process.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
+use std::time::Duration;
 
 use crosstap_config::{Config, NodeEntry};
 use tokio::runtime::Runtime;
@@ -19,6 +22,8 @@ pub struct Fleet {
     taps_shared: Vec<Arc<Shared>>,
     threads: Vec<JoinHandle<Outcome>>,
     stop: Arc<AtomicBool>,
+    /// Each tap's thread holds a sender while it runs.
+    running: mpsc::Receiver<Infallible>,
     _network: Runtime,
 }
 
@@ -37,12 +42,17 @@ impl Fleet {
         let network =
             tokio::runtime::Builder::new_multi_thread().worker_threads(workers).enable_all().build()?;
         let taps_shared = agents.iter().map(|agent| Arc::clone(&agent.shared)).collect();
+        let (is_running, running) = mpsc::channel();
         let run = |(index, agent): (usize, Agent)| {
             let (runtime, stop) = (network.handle().clone(), Arc::clone(&stop));
-            thread::spawn(move || agent.run(&runtime, &stop, index == 0))
+            let is_running = is_running.clone();
+            thread::spawn(move || {
+                let _is_running = is_running;
+                agent.run(&runtime, &stop, index == 0)
+            })
         };
         let threads = agents.into_iter().enumerate().map(run).collect();
-        Ok(Fleet { taps_shared, threads, stop, _network: network })
+        Ok(Fleet { taps_shared, threads, stop, running, _network: network })
     }
 
     /// From now on the taps call these nodes at these addresses, besides those that they know.
@@ -53,8 +63,9 @@ impl Fleet {
         }
     }
 
-    pub fn is_done(&self) -> bool {
-        self.threads.iter().all(JoinHandle::is_finished)
+    /// Waits up to `limit` for every tap to end, and says whether they have.
+    pub fn ends_within(&self, limit: Duration) -> bool {
+        self.running.recv_timeout(limit) == Err(RecvTimeoutError::Disconnected)
     }
 
     /// The watermark of the slowest tap whose input has not ended.

@@ -5,17 +5,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_net::{Link, Reader, Retry, Session, Target, Writer};
-use crosstap_protocol::messages;
+use crosstap_protocol::messages::{self, ToTap};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::link_log::{LinkLog, Trouble};
 use crate::shared::Shared;
 
-/// A node sends four messages a second, so a link that is silent for this long is dead.
+/// A node sends more than a message a second, so a link that is silent for this long is dead.
 pub const LINK_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
-/// Idle links wake at multiples of this, so that all of a process's do so together.
+/// Idle links wake at multiples of this on the wall clock. So all of a process's do so together, and a node gets the
+/// heartbeats of many taps in one wake-up.
 const WAKE_GRID_US: u64 = crosstap_timing::TRANSMIT_POLL_US;
+/// Messages that are ready together leave in one write, until it is this large.
+const SMALL_WRITE_BYTES: usize = 4 << 10;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// A handshake that took longer than this allows was held up by something other than distance.
 const MAX_TRANSIT_US: u64 = 200_000;
@@ -74,8 +77,10 @@ impl Session for NodeSession {
         };
         let resetter = link.resetter();
         let ((reader, writer), heard) = (link.split(), Notify::new());
-        let handle_heard = || {
-            heard.notify_one();
+        let handle_heard = |may_free_data| {
+            if may_free_data {
+                heard.notify_one();
+            }
             if self.log.handle_message() && self.warns {
                 tracing::info!(tap = shared.name, "connected to node {name}");
             }
@@ -113,14 +118,16 @@ async fn receive(
     node: usize,
     mut reader: Reader,
     transit_us: u64,
-    mut handle_heard: impl FnMut(),
+    mut handle_heard: impl FnMut(bool),
 ) -> io::Result<()> {
     loop {
         let silent = |_| io::Error::other(format!("it has said nothing for {LINK_TIMEOUT:?}"));
         let frame = timeout(LINK_TIMEOUT, reader.recv(MAX_FRAME_BYTES)).await.map_err(silent)??;
         let frame = frame.ok_or_else(|| io::Error::other("it closed the connection"))?;
-        shared.handle_message(node, messages::decode(&frame).map_err(io::Error::other)?, transit_us);
-        handle_heard();
+        let message = messages::decode(&frame).map_err(io::Error::other)?;
+        let may_free_data = !matches!(message, ToTap::Clocks(_));
+        shared.handle_message(node, message, transit_us);
+        handle_heard(may_free_data);
     }
 }
 
@@ -128,23 +135,32 @@ async fn receive(
 async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Notify) -> io::Result<()> {
     let mut pushed = shared.pushed.subscribe();
     loop {
-        match shared.poll_transmit(node) {
-            Some(message) => writer.send(&message.encode()).await?,
+        let (mut frames, mut bytes) = (Vec::new(), 0);
+        while bytes < SMALL_WRITE_BYTES
+            && let Some(message) = shared.poll_transmit(node)
+        {
+            let frame = message.encode();
+            bytes += frame.iter().map(|part| part.len()).sum::<usize>();
+            frames.push(frame);
+        }
+        if !frames.is_empty() {
+            writer.send_all(&frames).await?;
+        } else if shared.state.lock().buffer.has_left(node) {
             // The node closes the link once it has read everything, and that ends the other half.
-            None if shared.state.lock().buffer.has_left(node) => {
-                writer.finish().await?;
-                std::future::pending().await
-            }
-            None => tokio::select! {
+            writer.finish().await?;
+            std::future::pending().await
+        } else {
+            tokio::select! {
                 _ = pushed.changed() => {}
                 () = heard.notified() => {}
                 () = sleep(until_heartbeat(shared, node)) => {}
-            },
+            }
         }
     }
 }
 
 fn until_heartbeat(shared: &Shared, node: usize) -> Duration {
     let (due, now) = (shared.state.lock().buffer.next_heartbeat(node), crosstap_clock::steady());
-    Duration::from_micros((due.max(now).as_micros() + 1).next_multiple_of(WAKE_GRID_US) - now.as_micros())
+    let wall_us = crosstap_clock::wall_us();
+    Duration::from_micros((wall_us + due.saturating_since(now) + 1).next_multiple_of(WAKE_GRID_US) - wall_us)
 }

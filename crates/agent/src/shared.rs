@@ -249,6 +249,10 @@ impl Shared {
     pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
         let state = &mut *self.state.lock();
         let mut wakes = !matches!(message, ToTap::Turn { .. } | ToTap::Wait { .. } | ToTap::Standing(_));
+        // Before a live tap's end, only its history waits for acks.
+        if self.hello.live && matches!(message, ToTap::ShardAcks(_)) {
+            wakes = state.closing || state.finished || self.history.is_some();
+        }
         if let ToTap::Clocks(clocks) = &message {
             wakes = !state.clock.is_known();
             state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());
@@ -265,7 +269,7 @@ impl Shared {
         }
         state.buffer.handle_message(node, message, steady());
         self.collect_acks(state);
-        if wakes {
+        if wakes || !state.spool_queue.is_empty() {
             self.changed.notify_all();
         }
     }

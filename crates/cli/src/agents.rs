@@ -21,7 +21,8 @@ use crate::process;
 const DEFAULT_SPOOL_BYTES: u64 = 4 << 30;
 /// Each tap has two threads, and each thread a heap that it barely touches. In huge pages those take most of the memory.
 const MANY_TAPS: usize = 32;
-const ROUND: Duration = Duration::from_millis(20);
+/// How often to look at taps that nobody is timing.
+pub const ROUND: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args, Default)]
 #[command(next_help_heading = "Buffer and spool")]
@@ -131,23 +132,25 @@ pub fn names_its_start(profile: &Profile) -> bool {
     profile.to_string().split(',').any(|setting| setting.trim().starts_with("start="))
 }
 
-/// Waits for the taps, calling `each_round` many times a second. An error from it stops them.
+/// Waits for the taps, calling `each_round` once in every `round`. An error from it stops them.
 pub fn watch(
     fleet: Fleet,
     shows_progress: bool,
+    round: Duration,
     mut each_round: impl FnMut(&Fleet) -> anyhow::Result<()>,
 ) -> anyhow::Result<Vec<Outcome>> {
     let mut progress = ProgressTimer::start();
-    while !fleet.is_done() {
+    loop {
         each_round(&fleet)?;
         if shows_progress && progress.is_due() {
             let (read, counted) = fleet.read_and_counted();
             // A terminal that has closed must not end the process before its taps have spooled.
             _ = writeln!(std::io::stderr(), "{read} frames read, {counted} acknowledged");
         }
-        std::thread::sleep(ROUND);
+        if fleet.ends_within(round) {
+            return Ok(fleet.join());
+        }
     }
-    Ok(fleet.join())
 }
 
 /// The taps' failures as one error, with each distinct message once.

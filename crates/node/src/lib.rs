@@ -222,14 +222,17 @@ async fn join_and_serve(
     if let Some(entry) = options.config.node(name) {
         driver.node.set_own_address(&entry.address);
     }
+    // As a task, the logic runs on the thread that has read a message, and no other has to be woken for it.
+    let (logic, ran) = driver.run(held, events).remote_handle();
+    tokio::spawn(logic);
     tokio::select! {
-            ran = driver.run(held, events) => {
-     ran?;
-     consensus.released().await
-    }
-            () = consensus.removed() => {}
-            Err(error) = upkeep => return Err(error.into()),
+        ran = ran => {
+            ran?;
+            consensus.released().await
         }
+        () = consensus.removed() => {}
+        Err(error) = upkeep => return Err(error.into()),
+    }
     tracing::info!("node {name} is retired");
     Ok(())
 }

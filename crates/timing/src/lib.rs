@@ -63,7 +63,7 @@ const _: () = {
 
 /// How often a node's logic looks at the clock.
 pub const TICK_US: u64 = 50 * MILLISECOND;
-/// How often taps tell nodes, and nodes tell voters and taps, that they are alive.
+/// How often taps tell nodes, and nodes tell voters, that they are alive.
 pub const HEARTBEAT_US: u64 = 250 * MILLISECOND;
 /// The least `failure-timeout`. A report leaves at the first tick after it is due, and may be held up on its way.
 pub const MIN_FAILURE_TIMEOUT_US: u64 = HEARTBEAT_US + TICK_US + 100 * MILLISECOND;
@@ -88,7 +88,7 @@ const _: () = {
     );
     assert!(PAUSE_US > 4 * TICK_US, "or a busy node takes itself for paused, and forgets what it has heard");
     assert!(
-        PAUSE_US + HEARTBEAT_US < LINK_TIMEOUT_US,
+        PAUSE_US + SILENT_US < LINK_TIMEOUT_US,
         "a node must notice any pause that has cost it its links"
     );
     assert!(RETRY_US > ROUND_TRIP_US, "or even the leader makes every proposal twice");
@@ -149,6 +149,8 @@ pub const DEFAULT_BATCH_US: u64 = 2 * SECOND;
 pub const RUN_ON_US: u64 = 1250 * MILLISECOND;
 /// A tap that a node has not heard for this long is silent.
 pub const SILENT_US: u64 = 3 * HEARTBEAT_US;
+/// How often a node tells its taps that it is alive, while it has no news for them.
+pub const CALM_CLOCKS_US: u64 = SILENT_US - TICK_US;
 /// A running agent has a link to a node again within this time of the way being clear.
 pub const RECONNECT_US: u64 = 3 * SECOND;
 /// A link that closes this soon after a heartbeat cannot have timed out, so the agent's host has closed it.
@@ -173,6 +175,7 @@ const _: () = {
         "a wait ends before a busy connection looks silent only because of it"
     );
     assert!(SILENT_US > 2 * (HEARTBEAT_US + TRANSMIT_POLL_US), "one late heartbeat is not silence");
+    assert!(CALM_CLOCKS_US + TICK_US <= SILENT_US, "or a tap takes a calm node for silent");
     assert!(FINAL_ACK_WAIT_US > FAILOVER_US + 2 * DEFAULT_COMMIT_INTERVAL_US, "a failover must fit in it");
     assert!(RECONNECT_US > NEW_LINK_US + SILENT_US, "or a tap is blamed while it connects");
     assert!(PROMPT_CLOSE_US + 2 * SILENT_US < LINK_TIMEOUT_US, "or a cut link passes for a dead agent");

@@ -96,7 +96,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, None, Faults::default())));
     let stop = process::stop_flag()?;
     let fleet = AgentArgs::default().start(&cluster.config, taps.collect(), stop.clone())?;
-    let outcomes = agents::watch(fleet, true, |_| cluster.check_nodes())?;
+    let outcomes = agents::watch(fleet, true, agents::ROUND, |_| cluster.check_nodes())?;
     if stop.load(std::sync::atomic::Ordering::Relaxed) {
         agents::check(&outcomes)?;
     }

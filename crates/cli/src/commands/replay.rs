@@ -70,7 +70,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     crate::declare_taps::declare_replayed(&config, &taps)?;
     let taps = taps.into_iter().map(|(tap, source)| (tap.name, source)).collect();
     let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
-    let outcomes = agents::watch(fleet, true, |_| Ok(()))?;
+    let outcomes = agents::watch(fleet, true, agents::ROUND, |_| Ok(()))?;
     counters::print(&outcomes);
     agents::check(&outcomes)
 }

@@ -83,7 +83,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     };
     let is_live = taps.iter().any(|(_, source)| source.is_live());
     let fleet = args.agent.start(&config, taps, process::stop_flag()?)?;
-    let outcomes = agents::watch(fleet, !is_live, follow_addresses(&args.config, config.nodes))?;
+    let outcomes =
+        agents::watch(fleet, !is_live, agents::ROUND, follow_addresses(&args.config, config.nodes))?;
     counters::print(&outcomes);
     let generator_cpu: Duration = outcomes.iter().map(|outcome| outcome.generator_cpu).sum();
     if !generator_cpu.is_zero() {

@@ -26,6 +26,8 @@ pub(crate) struct NodeClocks {
     started_at: Option<SteadyTime>,
     /// The last vote had other clocks, at least half of the live taps' among them, and none disagreed.
     is_undisputed: bool,
+    /// A clock in the last vote had just stepped, or its process had just started.
+    has_young_clock: bool,
     /// A tap has been heard that had no part in the last vote.
     pub has_new_clock: bool,
     nodes: BTreeMap<NodeId, RemoteClock>,
@@ -117,6 +119,12 @@ impl NodeClocks {
         self.is_undisputed = sources.len() > 1
             && 2 * self.taps.len() >= cluster.taps.iter().filter(|tap| tap.is_live()).count()
             && sources.iter().all(agrees);
+        self.has_young_clock = sources.iter().any(|source| source.sample.steady_for_us < RECONNECT_US);
+    }
+
+    /// Whether the clocks agree and run evenly, so that a tap learns little from a further sample.
+    pub fn are_settled(&self) -> bool {
+        self.is_undisputed && !self.has_young_clock
     }
 
     /// Whether a node that has only just started need not wait for more clocks.

@@ -28,6 +28,8 @@ const WORKLOAD: &str = "full,scale=0.01,taps=14,duration=50s";
 /// The check keeps each record that it compares in memory, so past this many it samples keys.
 const MAX_CHECKED_RECORDS: u64 = 4_000_000;
 
+const SAMPLE_INTERVAL: std::time::Duration = std::time::Duration::from_millis(20);
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The traffic
@@ -81,7 +83,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         .into_iter()
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, pace, Faults::default())));
     let fleet = AgentArgs::default().start(&cluster.config, taps.collect(), stop.clone())?;
-    let outcomes = agents::watch(fleet, true, |fleet| meter.sample(fleet, &mut cluster))?;
+    let outcomes = agents::watch(fleet, true, SAMPLE_INTERVAL, |fleet| meter.sample(fleet, &mut cluster))?;
     agents::check(&outcomes)?;
     let totals = cluster.wait_until_finished()?.totals;
     let run = meter.stop(&cluster, outcomes.iter().map(|outcome| outcome.generator_cpu).sum())?;
