@@ -16,5 +16,5 @@ pub use digests::{Stretch, read_digest, stretches};
 pub use off_thread::off_thread;
 pub use records::read_records;
 pub use store::{Claim, Fingerprint, Sink, SinkError};
-pub use summaries::{first_unkept_minute, read_minute, roll_up, roll_up_before};
+pub use summaries::{SETTLED_MINUTES, first_unkept_minute, read_minute, roll_up, roll_up_before};
 pub use walk::{MinuteWalk, Order, RecordWalk};

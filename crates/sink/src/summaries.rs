@@ -14,7 +14,7 @@ use crosstap_export::{FormatError, layout};
 
 const FILES_AT_ONCE: usize = 8;
 /// [`roll_up`] looks back until it has passed this many minutes in a row that need nothing.
-const SETTLED_MINUTES: usize = 3;
+pub const SETTLED_MINUTES: usize = 3;
 
 /// Everything that the sink holds for the minute. Files that make no sense are left out, and named as problems.
 pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Summary, SinkError> {
@@ -48,12 +48,16 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
 ///
 /// Reports are right without it, only slower. A minute that fails does not hold up the others.
 pub async fn roll_up(sink: &Sink) -> Result<usize, SinkError> {
-    roll_up_before(sink, u64::MAX).await
+    roll_up_before(sink, u64::MAX, |_, _| true).await
 }
 
 /// [`roll_up`] for a writer that has reached the minute before `end`. What a wrong clock once left in later minutes
-/// is settled, and would end the search.
-pub async fn roll_up_before(sink: &Sink, end: u64) -> Result<usize, SinkError> {
+/// is settled, and would end the search. It leaves those minutes to other writers for which `is_own` does not hold.
+pub async fn roll_up_before(
+    sink: &Sink,
+    end: u64,
+    is_own: impl Fn(u64, &Listing) -> bool,
+) -> Result<usize, SinkError> {
     let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..end, crate::Order::NewestFirst);
     let (mut due, mut settled) = (Vec::new(), 0);
     while settled < SETTLED_MINUTES
@@ -64,7 +68,7 @@ pub async fn roll_up_before(sink: &Sink, end: u64) -> Result<usize, SinkError> {
             settled += 1;
         } else {
             settled = 0;
-            due.push(minute);
+            due.extend(is_own(minute, &listing).then_some(minute));
         }
     }
     // Oldest first, so that an interrupted run leaves no hole behind settled minutes.
@@ -79,14 +83,14 @@ pub async fn roll_up_before(sink: &Sink, end: u64) -> Result<usize, SinkError> {
     outcome
 }
 
-/// The first of the minutes up to `last` that follow every health sample and roll-up among them. A leader writes both,
-/// so to one that has yet to write either, any that it finds are an earlier cluster's.
+/// The first of the minutes up to `last` that follow every health sample and roll-up among them. A minute gets its first of
+/// either from a leader, so to one that has yet to write any, those that it finds are an earlier cluster's.
 pub async fn first_unkept_minute(sink: &Sink, last: u64) -> Result<Option<u64>, SinkError> {
     let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..last + 1, crate::Order::NewestFirst);
     let mut first = last;
     while let Some(minute) = minutes.next().await? {
-        let Listing { summaries, roll_ups, .. } = Listing::of(sink, minute).await?;
-        if !roll_ups.is_empty() || summaries.iter().any(|name| name.ends_with(".health.summary")) {
+        let listing = Listing::of(sink, minute).await?;
+        if !listing.roll_ups.is_empty() || listing.has_health_sample() {
             return Ok((minute < last).then_some(first));
         }
         first = minute;
@@ -150,6 +154,10 @@ impl Listing {
 
     fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.folder)
+    }
+
+    pub fn has_health_sample(&self) -> bool {
+        self.summaries.iter().any(|name| name.ends_with(".health.summary"))
     }
 
     fn best_roll_up(&self) -> Option<&RollUp> {

@@ -1,7 +1,8 @@
-//! What the leader does for the sink's readers.
+//! What nodes, and above all the leader, do for the sink's readers.
 
 mod abandoned;
 mod drops;
+mod rota;
 mod samples;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use crosstap_memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_sink::{Digester, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
 use drops::UnwrittenDrops;
+use rota::Rota;
 use samples::Sample;
 
 use crate::handle::Handle;
@@ -40,7 +42,7 @@ pub fn spawn(sink: NodeSink, node: Handle, consensus: Consensus<Replica>) -> std
     Ok(running)
 }
 
-/// While this node leads, records the taps' health for `report taps` and rolls up the summaries.
+/// Rolls up this node's share of the summaries. While it leads, it also records the taps' health and writes digests.
 async fn keep_up(shared: NodeSink, node: Handle) {
     let sink = &shared.files();
     // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
@@ -58,6 +60,10 @@ async fn keep_up(shared: NodeSink, node: Handle) {
         };
         if !status.is_leaders_view() {
             (is_beginning, recorded) = (false, None);
+            if Rota::of(&status).has_duty() && shared.may_publish() {
+                rolling_up.note(roll_up(sink, &status).await);
+                return_memory().await;
+            }
             continue;
         }
         let sample = Sample::before(status.committed_us, health(&status));
@@ -74,12 +80,22 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
             (is_beginning, recorded) = (false, Some(sample));
         }
-        rolling_up.note(roll_up_before(sink, layout::minute_of(status.committed_us) + 1).await);
+        rolling_up.note(roll_up(sink, &status).await);
         let Some(unpublished) = node.ask(first_unpublished_minute).await else { continue };
         digesting.note(digester.step(sink, minute.saturating_sub(SETTLING_MINUTES).min(unpublished)).await);
-        off_thread(return_spare_memory).await;
-        return_spare_memory();
+        return_memory().await;
     }
+}
+
+async fn roll_up(sink: &Sink, status: &Status) -> Result<usize, SinkError> {
+    let (rota, end) = (Rota::of(status), layout::minute_of(status.committed_us) + 1);
+    roll_up_before(sink, end, |minute, listing| rota.is_own(minute, listing.has_health_sample())).await
+}
+
+/// Each of the upkeep's two threads has a heap of its own.
+async fn return_memory() {
+    off_thread(return_spare_memory).await;
+    return_spare_memory();
 }
 
 /// The earliest minute for which a summary is still in the outbox.
