@@ -1,7 +1,8 @@
 //! One tap's items of some time, by shard and by run, so that every worker finds its own side by side.
 
-use crosstap_packet::{FlowKey, KeyWords, Packet, Segment};
-use crosstap_slice::{OpenStep, Sharding};
+use crosstap_packet::batch::Run;
+use crosstap_packet::{FlowKey, KeyWords, Packet};
+use crosstap_slice::{OpenStep, RowRun, RowStore, Sharding};
 
 /// The number of shards is fixed, so that neither evictions nor the order of records depend on the number of
 /// threads.
@@ -19,35 +20,36 @@ pub struct Block {
     keys: Vec<FlowKey>,
     /// Where each run's items start, and then where the last one's end.
     starts: Vec<u32>,
-    items: Vec<Segment>,
+    items: RowStore,
 }
 
 impl Block {
-    fn with_capacity(runs: usize, items: usize) -> Block {
-        let mut starts = Vec::with_capacity(runs + 1);
+    fn without_runs(room: usize, items: RowStore) -> Block {
+        let mut starts = Vec::with_capacity(room + 1);
         starts.push(0);
-        Block { shard_ends: [0; _], keys: Vec::with_capacity(runs), starts, items: Vec::with_capacity(items) }
+        Block { shard_ends: [0; _], keys: Vec::with_capacity(room), starts, items }
     }
 
     /// Empties `step`.
     pub fn of_step(step: &mut OpenStep) -> Block {
         let size = step.size();
-        let mut block = Block::with_capacity(size.openings, size.items);
+        let mut block = Block::without_runs(size.openings, RowStore::with_capacity(size.items));
         step.seal(|shard, runs| {
-            runs.iter().for_each(|(key, items)| block.add_run(flow_key(key), items.len()));
-            block.items.extend_from_slice(runs.items());
+            runs.iter().for_each(|(key, run)| block.add_run(flow_key(key), run.items().len()));
+            runs.append_to(&mut block.items);
             block.end_shard(shard);
         });
         block
     }
 
-    /// Takes items in time order.
+    /// Takes items of one step, in time order.
     pub fn of_items(mut packets: Vec<Packet>) -> Block {
-        let (sharding, mut block) = (sharding(), Block::with_capacity(0, packets.len()));
+        let sharding = sharding();
         packets.sort_by_cached_key(|packet| (sharding.shard_of(&packet.key), packet.key));
+        let mut block =
+            Block::without_runs(0, RowStore::of_segments(packets.iter().map(|packet| &packet.segment)));
         for run in packets.chunk_by(|a, b| a.key == b.key) {
             block.add_run(run[0].key, run.len());
-            block.items.extend(run.iter().map(|packet| packet.segment));
             block.end_shard(sharding.shard_of(&run[0].key));
         }
         block
@@ -65,14 +67,14 @@ impl Block {
 
     pub fn bytes(&self) -> usize {
         let runs_bytes = self.keys.capacity() * (size_of::<FlowKey>() + size_of::<u32>());
-        size_of::<Block>() + runs_bytes + size_of_val(&self.items[..])
+        size_of::<Block>() + runs_bytes + self.items.bytes()
     }
 
     #[inline]
-    pub fn runs(&self, shard: usize) -> impl Iterator<Item = (&FlowKey, &[Segment])> {
+    pub fn runs(&self, shard: usize) -> impl Iterator<Item = (&FlowKey, RowRun<'_>)> {
         let Block { shard_ends, keys, starts, items } = self;
         let first = shard.checked_sub(1).map_or(0, |before| shard_ends[before] as usize);
-        let items = starts[first..].array_windows().map(|&[start, end]| &items[start as usize..end as usize]);
+        let items = starts[first..].array_windows().map(|&[start, end]| items.run(start..end));
         keys[first..shard_ends[shard] as usize].iter().zip(items)
     }
 }

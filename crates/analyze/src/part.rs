@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_conntrack::PlainRun;
-use crosstap_packet::{FlowKey, Segment, TapId};
-use crosstap_slice::{ClosedStep, SortedRuns};
+use crosstap_packet::batch::Run;
+use crosstap_packet::{FlowKey, TapId};
+use crosstap_slice::{ClosedStep, RowRun, SortedRuns};
 
 use crate::block::{Block, flow_key};
 
@@ -62,7 +63,8 @@ impl Part {
             Items::Unsorted(step) => {
                 let Sorting { runs, keys } = rooms.next().expect("there is one for each");
                 runs.sort(step, shard as u16);
-                *keys = runs.iter().map(|(key, _)| flow_key(key)).collect();
+                keys.clear();
+                keys.extend(runs.iter().map(|(key, _)| flow_key(key)));
                 self.add_own(tap, keys.iter().zip(runs.iter().map(|(_, items)| items)), all);
             }
         }
@@ -72,16 +74,16 @@ impl Part {
     fn add_own<'a>(
         &self,
         tap: TapId,
-        runs: impl Iterator<Item = (&'a FlowKey, &'a [Segment])>,
+        runs: impl Iterator<Item = (&'a FlowKey, RowRun<'a>)>,
         all: &mut Vec<PlainRun<'a>>,
     ) {
         if self.is_whole {
             return all.extend(runs.map(|(key, items)| PlainRun { tap, key, items }));
         }
         all.extend(runs.filter_map(|(key, items)| {
-            let count_before = |end_us| items.partition_point(|item| item.time_us < end_us);
-            let items = &items[count_before(self.span_us.start)..count_before(self.span_us.end)];
-            (!items.is_empty()).then_some(PlainRun { tap, key, items })
+            let (items, _) = items.divide(items.count_before(self.span_us.end));
+            let (_, items) = items.divide(items.count_before(self.span_us.start));
+            (!items.items().is_empty()).then_some(PlainRun { tap, key, items })
         }));
     }
 }

@@ -1,6 +1,6 @@
 //! Works through a batch's keys, and fetches each one's memory while the keys before it are analysed.
 
-use crosstap_packet::batch::{BatchKey, SegmentBatch};
+use crosstap_packet::batch::{BatchKey, Run, SegmentBatch};
 use crosstap_packet::{Flags, FlowKey};
 use crosstap_slice::{PlainRun, RunReader, StepReader};
 
@@ -146,7 +146,9 @@ impl Tracker {
     /// Makes room for all of a step's single SYNs at once. A long step can have millions.
     pub(crate) fn expect_single_syns(&mut self, runs: &[PlainRun]) {
         let [mut v4, mut v6] = [0; 2];
-        for run in runs.iter().filter(|run| matches!(run.items, [only] if only.flags.any(Flags::SYN))) {
+        for run in
+            runs.iter().filter(|run| matches!(run.items.items(), [only] if only.flags().any(Flags::SYN)))
+        {
             let is_v6 = matches!(run.key, FlowKey::V6(_));
             (v4, v6) = (v4 + usize::from(!is_v6), v6 + usize::from(is_v6));
         }

@@ -1,8 +1,8 @@
-//! Fills a batch from whole segments.
+//! Fills a batch from runs of whole packets.
 
 use std::hint::select_unpredictable as select;
 
-use super::{Column, FIRST_SLOT, Lane, SLOTS, SegmentBatch};
+use super::{Column, FIRST_SLOT, Lane, Run, SLOTS, SegmentBatch};
 use crate::{FlowKey, Segment, Side, TapId};
 
 /// Two senders, each with odd and even TTLs.
@@ -16,25 +16,25 @@ impl SegmentBatch {
     /// False means that the batch is full. `runs` then hold what it has not taken, for a call on the emptied batch.
     /// It chooses slots by itself, so a reader that stores lanes of its own must not call it on the same batch.
     #[inline(always)]
-    pub fn push_runs(&mut self, key: &FlowKey, runs: &mut [(TapId, &[Segment])]) -> bool {
-        let packets: usize = runs.iter().map(|(_, items)| items.len()).sum();
+    pub fn push_runs(&mut self, key: &FlowKey, runs: &mut [(TapId, impl Run)]) -> bool {
+        let packets: usize = runs.iter().map(|(_, run)| run.items().len()).sum();
         if packets >= Self::FEWEST_IN_LANES {
             return self.push_runs_as_lanes(key, runs);
         }
         let has_room = self.segments.len() + packets <= Self::ENOUGH_SEGMENTS;
         if has_room {
-            self.push_segments(
-                key,
-                runs.iter().flat_map(|&(tap, items)| items.iter().map(move |item| (tap, *item))),
-            );
+            for (tap, run) in runs {
+                self.segments.extend(run.segments().map(|segment| (*tap, segment)));
+            }
+            self.end_segments(key, packets);
         }
         has_room
     }
 
     /// As [`push_runs`](Self::push_runs), however few the packets are.
     #[inline(never)]
-    pub fn push_runs_as_lanes(&mut self, key: &FlowKey, runs: &mut [(TapId, &[Segment])]) -> bool {
-        let packets: usize = runs.iter().map(|(_, items)| items.len()).sum();
+    pub fn push_runs_as_lanes(&mut self, key: &FlowKey, runs: &mut [(TapId, impl Run)]) -> bool {
+        let packets: usize = runs.iter().map(|(_, run)| run.items().len()).sum();
         if !self.keys.is_empty() && self.used_slots + packets > Self::ENOUGH_SLOTS {
             return false;
         }
@@ -50,7 +50,7 @@ impl SegmentBatch {
     }
 
     #[inline(always)]
-    fn lay_out(&mut self, key: &FlowKey, runs: &[(TapId, &[Segment])]) {
+    fn lay_out(&mut self, key: &FlowKey, runs: &[(TapId, impl Run)]) {
         let (first, mut order, base_us) = (self.lanes.len(), 0, self.base_us);
         let (columns, [sort_keys, spare]) = (&mut *self.columns, &mut self.sort_keys);
         // A word holds one number for each of a tap's lanes, so that they stay in a register.
@@ -58,8 +58,10 @@ impl SegmentBatch {
         sort_keys.clear();
         let taps = by_tap(runs).count();
         for own in by_tap(runs) {
-            let (tap, items) = (own[0].0, own.iter().flat_map(|(_, items)| *items));
-            let (counts, mut slots) = (items.map(|item| 1u64 << shift(item)).sum::<u64>(), 0);
+            let (tap, mut counts, mut slots) = (own[0].0, 0u64, 0);
+            for (_, run) in own {
+                counts += run.segments().map(|item| 1 << shift(&item)).sum::<u64>();
+            }
             for (number, sender) in (0..).zip([Side::Low, Side::High, Side::Low, Side::High]) {
                 let (start, len) = (FIRST_SLOT + self.used_slots, (counts >> (u16::BITS * number)) as u16);
                 if len > 0 {
@@ -69,8 +71,9 @@ impl SegmentBatch {
                 }
             }
             let sorted = sort_keys.len();
-            for (_, items) in own {
-                for item in *items {
+            for (_, run) in own {
+                for item in run.items() {
+                    let item = &run.segment(item);
                     let slot = usize::from((slots >> shift(item)) as u16);
                     columns.set_segment(slot, order, item, base_us);
                     if taps > 1 {
@@ -95,9 +98,14 @@ impl SegmentBatch {
 
 /// Joins the runs that carry on at the same tap, so that the batch does not depend on how a capture was divided.
 #[inline(always)]
-fn by_tap<'a, 'b>(runs: &'a [(TapId, &'b [Segment])]) -> impl Iterator<Item = &'a [(TapId, &'b [Segment])]> {
-    runs.chunk_by(|(tap, items), (next_tap, next)| {
-        tap == next_tap && items.last().zip(next.first()).is_some_and(|(a, b)| a.time_us <= b.time_us)
+fn by_tap<R: Run>(runs: &[(TapId, R)]) -> impl Iterator<Item = &[(TapId, R)]> {
+    runs.chunk_by(|(tap, run), (next_tap, next)| {
+        tap == next_tap
+            && run
+                .segments()
+                .next_back()
+                .zip(next.segments().next())
+                .is_some_and(|(a, b)| a.time_us <= b.time_us)
     })
 }
 
@@ -120,18 +128,19 @@ fn merge_tail(keys: &mut [u64], mut sorted: usize, tail: &mut Vec<u64>) {
 
 /// Takes the first `count` packets in (time, tap, position) order out of `runs`, which have more.
 #[cold]
-fn split_off_earliest<'a>(runs: &mut [(TapId, &'a [Segment])], count: usize) -> Vec<(TapId, &'a [Segment])> {
-    let before = |items: &[Segment], time_us: u64| items.partition_point(|item| item.time_us < time_us);
-    let all_before = |time_us| runs.iter().map(|(_, items)| before(items, time_us)).sum::<usize>();
+fn split_off_earliest<R: Run>(runs: &mut [(TapId, R)], count: usize) -> Vec<(TapId, R)> {
+    let all_before = |time_us| runs.iter().map(|(_, run)| run.count_before(time_us)).sum::<usize>();
     // The latest time that has no more than `count` packets before it, found bit by bit.
     let cut_us = (0..u64::BITS).rev().fold(0, |cut_us: u64, bit| {
         if all_before(cut_us | 1 << bit) <= count { cut_us | 1 << bit } else { cut_us }
     });
     let mut ties = count - all_before(cut_us);
-    Vec::from_iter(runs.iter_mut().map(|(tap, items)| {
-        let earlier = before(items, cut_us);
-        let tied = items[earlier..].iter().take(ties).take_while(|item| item.time_us == cut_us).count();
+    Vec::from_iter(runs.iter_mut().map(|(tap, run)| {
+        let earlier = run.count_before(cut_us);
+        let tied = run.segments().skip(earlier).take(ties).take_while(|item| item.time_us == cut_us).count();
         ties -= tied;
-        (*tap, items.split_off(..earlier + tied).expect("it has so many"))
+        let earliest;
+        (earliest, *run) = run.divide(earlier + tied);
+        (*tap, earliest)
     }))
 }

@@ -9,11 +9,13 @@
 mod columns;
 mod fill;
 mod lanes;
+mod run;
 #[cfg(test)]
 mod tests;
 
 pub use self::columns::{Column, Columns, FIRST_SLOT, NEVER, SLOTS, WIDTH, misc, shape};
 pub use self::lanes::{KeyLanes, Lane};
+pub use self::run::Run;
 use crate::{FlowKey, Segment, TapId};
 
 /// A segment, and the tap that saw it.

@@ -1,12 +1,13 @@
 //! Takes runs as they were sorted. Within one process that is much cheaper than coding slices.
 
-use crosstap_packet::batch::SegmentBatch;
-use crosstap_packet::{FlowKey, Segment, TapId, prefetch, prefetch_bytes};
+use crosstap_packet::batch::{Run, SegmentBatch};
+use crosstap_packet::{FlowKey, Row, TapId, prefetch, prefetch_bytes};
 
 use super::groups::{Groups, Keys};
+use crate::RowRun;
 
 /// Covers a short run. The processor's own prefetcher takes over in a long one.
-const RUN_PREFETCH_BYTES: usize = 4 * size_of::<Segment>();
+const RUN_PREFETCH_BYTES: usize = 4 * size_of::<Row>();
 /// How many keys ahead their runs are fetched.
 const KEYS_AHEAD: usize = 6;
 
@@ -15,7 +16,7 @@ const KEYS_AHEAD: usize = 6;
 pub struct PlainRun<'a> {
     pub tap: TapId,
     pub key: &'a FlowKey,
-    pub items: &'a [Segment],
+    pub items: RowRun<'a>,
 }
 
 /// It carries nothing from step to step but its memory.
@@ -34,13 +35,14 @@ impl RunReader {
         batch: &mut SegmentBatch,
         mut take: impl FnMut(&mut SegmentBatch),
     ) {
-        self.groups.find(runs.len(), keys, |run| runs[run].key, |run| runs[run].items.len());
+        self.groups.find(runs.len(), keys, |run| runs[run].key, |run| runs[run].items.items().len());
         batch.clear(start_us);
         let mut own = Vec::new();
         for group in 0..self.groups.len() {
             for PlainRun { key, items, .. } in self.groups.runs(group + KEYS_AHEAD).map(|run| runs[run]) {
                 prefetch(key);
-                prefetch_bytes(items.as_ptr().cast(), size_of_val(items).min(RUN_PREFETCH_BYTES));
+                let rows = items.items();
+                prefetch_bytes(rows.as_ptr().cast(), size_of_val(rows).min(RUN_PREFETCH_BYTES));
             }
             own.clear();
             own.extend(self.groups.runs(group).map(|run| (runs[run].tap, runs[run].items)));

@@ -2,11 +2,13 @@
 
 mod join;
 mod log;
-mod segments;
+mod runs;
 mod sort;
 mod sorted;
+mod store;
 
 pub use log::{Log, Opening};
-pub use segments::SortedRuns;
+pub use runs::SortedRuns;
 pub use sort::Sorter;
 pub use sorted::Sorted;
+pub use store::{RowRun, RowStore};

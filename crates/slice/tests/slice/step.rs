@@ -1,5 +1,6 @@
 //! A tap's items against its packets, with every set of vector instructions.
 
+use crosstap_packet::batch::Run;
 use crosstap_packet::{Flags, Marks, Packet, Parser, Segment, Side, vector_levels};
 use crosstap_slice::{Sharding, Sorter, StepSorter, WINDOW_US};
 use crosstap_traffic::{Block, Traffic};
@@ -20,9 +21,9 @@ fn check(packets: &[Packet], shards: u16) {
             }
             let (mut items, mut runs) = (Vec::new(), 0);
             sorter.seal(|_, sorted| {
-                for (key, segments) in sorted.iter() {
+                for (key, run) in sorted.iter() {
                     let key = key.flow_key();
-                    items.extend(segments.iter().map(|&segment| Packet { key, segment }));
+                    items.extend(run.segments().map(|segment| Packet { key, segment }));
                     runs += 1;
                 }
             });

@@ -1,10 +1,11 @@
-//! Makes segments of one shard's rows, for a tracker in the same process: by run, and within a run as they came.
+//! Sorts one shard's rows for a tracker in the same process: by run, and within a run as they came.
 
-use crosstap_packet::{Extra, KeyWords, Row, Segment, Side};
+use crosstap_packet::{KeyWords, Row, Side};
 use fearless_simd::{Level, dispatch};
 
 use super::join::Joined;
-use super::{Log, Sorted};
+use super::store::number;
+use super::{Log, RowRun, RowStore, Sorted};
 use crate::ClosedStep;
 
 /// One shard's runs of a step, in the order of their first packets.
@@ -13,8 +14,8 @@ pub struct SortedRuns {
     joined: Joined,
     /// Where each run's items start, and then where the last one's end.
     starts: Vec<u32>,
-    /// As long as any shard needed, so that it needs no clearing.
-    items: Vec<Segment>,
+    /// It has as many rows as any shard needed, so that it needs no clearing.
+    store: RowStore,
     /// The most room that a shard has needed in this step.
     most_items: usize,
 }
@@ -22,15 +23,16 @@ pub struct SortedRuns {
 impl SortedRuns {
     /// Each run's key, and its items.
     #[inline(always)]
-    pub fn iter(&self) -> impl Iterator<Item = (&KeyWords, &[Segment])> {
-        let items =
-            self.starts.array_windows().map(|&[start, end]| &self.items[start as usize..end as usize]);
-        self.joined.keys.iter().zip(items)
+    pub fn iter(&self) -> impl Iterator<Item = (&KeyWords, RowRun<'_>)> {
+        self.joined
+            .keys
+            .iter()
+            .zip(self.starts.array_windows().map(|&[start, end]| self.store.run(start..end)))
     }
 
-    /// The items of one run after another.
-    pub fn items(&self) -> &[Segment] {
-        &self.items[..self.starts.last().map_or(0, |&end| end as usize)]
+    /// Adds one run after another to a store that has only rows of the same step.
+    pub fn append_to(&self, store: &mut RowStore) {
+        store.append(&self.store, self.starts.last().map_or(0, |&end| end as usize));
     }
 
     /// Takes the runs of one of a step's shards, in place of those that it had.
@@ -47,32 +49,33 @@ impl SortedRuns {
     #[inline(always)]
     fn fill(&mut self, log: &Log, origin_us: u64) {
         self.most_items = self.most_items.max(log.packets());
-        self.items.resize(self.items.len().max(self.most_items), Segment::default());
+        self.store.rows.resize(self.store.rows.len().max(self.most_items), Row::default());
+        self.store.extras.clone_from(&log.extras);
+        self.store.origin_us = origin_us;
         self.starts.clear();
         self.starts.resize(self.joined.keys.len() + 1, 0);
-        let (lanes, ends, items) = (&self.joined.lanes[..], &mut self.starts[1..], &mut self.items[..]);
+        let (lanes, ends, items) = (&self.joined.lanes[..], &mut self.starts[1..], &mut self.store.rows[..]);
         let lane = |row: &Row| lanes[row.0[Row::NUMBER] as usize] as usize;
         for chunk in &log.chunks {
             chunk.iter().for_each(|row| ends[lane(row) / Sorted::LANES] += 1);
         }
         ends.iter_mut().fold(0, |start, end| start + std::mem::replace(end, start));
-        let mut extras = log.extras.iter();
+        let mut extras = 0;
         for chunk in &log.chunks {
             for row in chunk {
                 let (end, sender) =
                     (&mut ends[lane(row) / Sorted::LANES], [Side::Low, Side::High][lane(row) % 2]);
                 let item = &mut items[std::mem::replace(end, *end + 1) as usize];
-                *item = row.segment(&Extra::NONE, origin_us, sender);
-                if row.has(Row::EXTRA) {
-                    *item = row.segment(extras.next().expect("the log has it"), origin_us, sender);
-                }
+                *item = *row;
+                item.0[Row::NUMBER] = number(extras, sender);
+                extras += usize::from(row.has(Row::EXTRA));
             }
         }
     }
 
     /// Gives memory back if an earlier step needed far more.
     pub fn end_step(&mut self) {
-        if self.items.len() > 4 * std::mem::take(&mut self.most_items).max(64) {
+        if self.store.rows.len() > 4 * std::mem::take(&mut self.most_items).max(64) {
             *self = SortedRuns::default();
         }
     }

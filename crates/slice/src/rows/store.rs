@@ -1,0 +1,88 @@
+//! Rows that wait for a tracker in the same process, which fills its batch straight from them.
+
+use std::ops::Range;
+
+use crosstap_packet::batch::Run;
+use crosstap_packet::{Extra, Row, Segment, Side};
+
+/// Packets of one step. A row's [`NUMBER`](Row::NUMBER) has its sender in the lowest bit, and above that the place of its
+/// extra, if it has one.
+#[derive(Default)]
+pub struct RowStore {
+    pub(super) origin_us: u64,
+    pub(super) rows: Vec<Row>,
+    pub(super) extras: Vec<Extra>,
+}
+
+/// Some consecutive rows of a store.
+#[derive(Clone, Copy)]
+pub struct RowRun<'a> {
+    rows: &'a [Row],
+    store: &'a RowStore,
+}
+
+#[inline(always)]
+pub(super) fn number(extra: usize, sender: Side) -> u32 {
+    (extra as u32) << 1 | sender as u32
+}
+
+impl RowStore {
+    pub fn with_capacity(rows: usize) -> RowStore {
+        RowStore { rows: Vec::with_capacity(rows), ..RowStore::default() }
+    }
+
+    /// Keeps the order of `segments`, which must lie within one step.
+    pub fn of_segments<'a>(segments: impl ExactSizeIterator<Item = &'a Segment> + Clone) -> RowStore {
+        let origin_us = segments.clone().map(|segment| segment.time_us).min().unwrap_or(0);
+        let mut store = RowStore { origin_us, ..RowStore::with_capacity(segments.len()) };
+        for segment in segments {
+            let time = segment.time_us - origin_us;
+            assert!(time <= Row::TIME.into(), "the segments are of one step");
+            let (mut row, extra) = Row::new(segment, time as u32, false);
+            row.0[Row::NUMBER] = number(store.extras.len(), segment.sender);
+            store.rows.push(row);
+            store.extras.extend(row.has(Row::EXTRA).then_some(extra));
+        }
+        store
+    }
+
+    /// Adds the first so many `rows` of another store of the same step.
+    pub(super) fn append(&mut self, other: &RowStore, rows: usize) {
+        let (first, shift) = (self.rows.len(), number(self.extras.len(), Side::Low));
+        self.origin_us = other.origin_us;
+        self.rows.extend_from_slice(&other.rows[..rows]);
+        self.rows[first..].iter_mut().for_each(|row| row.0[Row::NUMBER] += shift);
+        self.extras.extend_from_slice(&other.extras);
+    }
+
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.rows[..]) + self.extras.capacity() * size_of::<Extra>()
+    }
+
+    #[inline(always)]
+    pub fn run(&self, places: Range<u32>) -> RowRun<'_> {
+        RowRun { rows: &self.rows[places.start as usize..places.end as usize], store: self }
+    }
+}
+
+impl Run for RowRun<'_> {
+    type Item = Row;
+
+    #[inline(always)]
+    fn items(&self) -> &[Row] {
+        self.rows
+    }
+
+    #[inline(always)]
+    fn segment(&self, row: &Row) -> Segment {
+        let number = row.0[Row::NUMBER] as usize;
+        let extra = self.store.extras.get(number >> 1).filter(|_| row.has(Row::EXTRA));
+        let sender = if number & 1 == 0 { Side::Low } else { Side::High };
+        row.segment(extra.unwrap_or(&Extra::NONE), self.store.origin_us, sender)
+    }
+
+    fn divide(self, count: usize) -> (Self, Self) {
+        let (first, others) = self.rows.split_at(count);
+        (RowRun { rows: first, ..self }, RowRun { rows: others, ..self })
+    }
+}
