@@ -24,6 +24,8 @@ const ELECTION_MAX_MS: u64 = ELECTION_MAX_US / MILLISECOND;
 /// After this much silence, every follower has begun to look for another leader.
 const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
+/// Together they are shorter than an election timeout.
+const EARLY_CAMPAIGN_PAUSES_MS: [u64; 5] = [30, 30, 60, 60, 120];
 /// A leader that has crashed stays out of elections for this long, which covers its lease and a split vote. If it
 /// took office again at each start, a node that crashes over and over would lead for ever.
 const SUCCESSION: Duration = Duration::from_millis(4 * ELECTION_MAX_MS);
@@ -165,7 +167,7 @@ impl<M: Machine> Driver<M> {
         local.set_standing(Readiness::CatchingUp);
         local.gate.lower_to(floor.log.clone());
         let own_log = local.store.image().last_held();
-        let stands_back = boot.can_be_succeeded;
+        let (stands_back, has_founded) = (boot.can_be_succeeded, boot.has_founded);
         let config = raft_config(local.gate.try_open(own_log.as_ref()) && !stands_back)?;
 
         let network = Network::new(local.dialer.clone());
@@ -181,6 +183,9 @@ impl<M: Machine> Driver<M> {
                 wait.metrics(|now| now.current_leader.as_ref().is_some_and(is_led), "succession").await.ok();
             }
             raft.runtime_config().elect(true);
+            if has_founded {
+                campaign_early(raft).await;
+            }
             let held = local.store.image().last_held().min(floor.log);
             let applied =
                 raft.wait(None).metrics(|metrics| metrics.last_applied >= held, "catch up").await.is_ok();
@@ -249,6 +254,17 @@ async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boo
     tokio::select! {
         () = lower => {}
         () = reach => {}
+    }
+}
+
+/// A new cluster has no leader whose silence must be waited out. So its founder asks for pre-votes while the other voters
+/// start, until an election has begun. If none does, the usual timeouts take over.
+async fn campaign_early<M: Machine>(raft: &Raft<M>) {
+    for pause in EARLY_CAMPAIGN_PAUSES_MS.map(Duration::from_millis) {
+        raft.trigger().elect(true).await.ok();
+        if raft.wait(Some(pause)).metrics(|now| now.current_term > 0, "first election").await.is_ok() {
+            return;
+        }
     }
 }
 

@@ -112,6 +112,8 @@ pub struct Boot<'a, M: Machine> {
     other_release: BTreeSet<Name>,
     /// It was the leader, and the others can elect another. Known once it has settled.
     pub can_be_succeeded: bool,
+    /// It has just founded the cluster. Known once it has settled.
+    pub has_founded: bool,
 }
 
 impl<'a, M: Machine> Boot<'a, M> {
@@ -127,6 +129,7 @@ impl<'a, M: Machine> Boot<'a, M> {
             state: None,
             other_release,
             can_be_succeeded: false,
+            has_founded: false,
         }
     }
 
@@ -165,7 +168,10 @@ impl<'a, M: Machine> Boot<'a, M> {
                 _ if seats.is_ousted() => Readiness::Waiting("another process starts under its name".into()),
                 Ok(Some(floor)) => break floor,
                 Ok(None) => match (local.founding.prepare)().await {
-                    Ok(()) => break self.found(&poll, machine).await?,
+                    Ok(()) => {
+                        self.has_founded = true;
+                        break self.found(&poll, machine).await?;
+                    }
                     Err(reason) => Readiness::Waiting(reason),
                 },
                 Err(reason) => Readiness::Waiting(reason),
