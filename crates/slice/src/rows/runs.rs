@@ -1,6 +1,6 @@
 //! Sorts one shard's rows for a tracker in the same process: by run, and within a run as they came.
 
-use crosstap_packet::{KeyWords, Row, Side};
+use crosstap_packet::{KeyWords, Row, Side, prefetch};
 use fearless_simd::{Level, dispatch};
 
 use super::join::Joined;
@@ -56,8 +56,14 @@ impl SortedRuns {
         self.starts.resize(self.joined.keys.len() + 1, 0);
         let (lanes, ends, items) = (&self.joined.lanes[..], &mut self.starts[1..], &mut self.store.rows[..]);
         let lane = |row: &Row| lanes[row.0[Row::NUMBER] as usize] as usize;
+        let mut later = log.chunks.iter().skip(1);
         for chunk in &log.chunks {
-            chunk.iter().for_each(|row| ends[lane(row) / Sorted::LANES] += 1);
+            // The log has left the cache since it was written.
+            let next = later.next().unwrap_or(chunk).as_ptr();
+            for (at, row) in chunk.iter().enumerate() {
+                prefetch(next.wrapping_add(at));
+                ends[lane(row) / Sorted::LANES] += 1;
+            }
         }
         ends.iter_mut().fold(0, |start, end| start + std::mem::replace(end, start));
         let mut extras = 0;

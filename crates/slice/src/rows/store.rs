@@ -76,9 +76,15 @@ impl Run for RowRun<'_> {
     #[inline(always)]
     fn segment(&self, row: &Row) -> Segment {
         let number = row.0[Row::NUMBER] as usize;
-        let extra = self.store.extras.get(number >> 1).filter(|_| row.has(Row::EXTRA));
         let sender = if number & 1 == 0 { Side::Low } else { Side::High };
-        row.segment(extra.unwrap_or(&Extra::NONE), self.store.origin_us, sender)
+        // Indexing could panic, so it would stay even where the caller wants no field of the extra.
+        if row.has(Row::EXTRA)
+            && let Some(extra) = self.store.extras.get(number >> 1)
+        {
+            std::hint::cold_path();
+            return row.segment(extra, self.store.origin_us, sender);
+        }
+        row.segment(&Extra::NONE, self.store.origin_us, sender)
     }
 
     fn divide(self, count: usize) -> (Self, Self) {
