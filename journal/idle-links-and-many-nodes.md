@@ -1,0 +1,67 @@
+# Idle links, and many nodes
+
+## Problem
+Every tap has a link to every node, so 200 nodes and 1,000 taps have 200,000. The aim was to halve what one costs at light load, with
+failures detected as soon as before, and to remove what grows with the square of the nodes.
+
+All runs had real processes on loopback, one worker a node and about 2,000 packets/s in all. They shared 13 cores of a Zen 5 virtual machine with
+compilers, at load averages of 50 to 190. Processor time is over 8 s. It varies by a half with the machine's load, so builds that are compared
+ran side by side. 80ce08a3 was built with LTO, and the others without.
+
+## A link
+The profile was flat. Waking and switching threads took a sixth, and no function of ours took 1%. So the gain had to come from fewer messages and wake-ups.
+
+With 21 nodes and 70 taps, each change was taken out of 4dad837e by itself, in one run each:
+
+| change | cores without it | with all |
+|---|--:|--:|
+| `Clocks` goes with the acks, and else every 700 ms, unless there is news | 1.85 | 1.46 |
+| Agents wake on a grid of the wall clock, so a node gets many heartbeats at once | 1.56 | 1.41 |
+| An agent's sender sleeps through `Clocks` and its supervisor through acks; small messages share a write; the main thread wakes twice a second, not 50 times | 1.49 | 1.41 |
+| The node's logic is a task of the runtime, and not a thread beside it | 1.52 | 1.46 |
+
+The last two are near the noise. The grid will gain less where taps are at different distances.
+
+| 21 nodes | 80ce08a3 | 4dad837e |
+|---|--:|--:|
+| cores with 7 taps | 0.58 | 0.48 |
+| cores with 70 taps | 1.60 | 1.04 |
+| **each further pair, with its share of the agent** | **0.77 ms a second** | **0.42** |
+| packets a second with 70 taps | 31,500 | 19,200 |
+
+That is 45% less, and not quite half. Two thirds of the remaining writes are heartbeats, which keep their pace because a tap counts as silent after 750 ms.
+
+Rarer `Clocks` were not built. A tap charges itself for a narrow link by the messages that it hears, and takes a break of over 750 ms for the node's fault.
+For the same reason a node goes back to four a second once any tap asks for a turn. So this change saves nothing at full load.
+
+## A node under load
+In `crosstap bench` the network threads and the logic took 14.7 ns a packet both before and after, in one run each at different loads.
+Clearing fresh pages is 1.4 ns of that, waking and switching 1.5, copies 1.0 and ciphers 0.6. Nothing else reaches 0.3.
+Disk writes take 1.3 to 1.6 ns, of which a kept buffer could save 0.4. It was not built, since it would hold 8 MB of the budget.
+
+## Many nodes
+- The sink check left a link from every node to every other. Links for copies now close when idle. With 21 nodes and 7 taps there are 1,627 sockets,
+  against 3,243 at 80ce08a3. With 200 nodes and 20 taps there were 21,362, of which 8,000 are the taps', and a node without a vote had 75 files open.
+- Each of the leader's calls polled every idle link and walked every node's seat. Neither does now. The gain was not measured by itself.
+- The nodes take turns at roll-ups, a minute each, and the leader makes up for what is left after three minutes. To have all nodes search the sink
+  would multiply its listings by their number, so at most four do. One node still reads a whole minute, and that was not tried under load.
+- The controller still plans at every tick. It was not among the 24 busiest functions of a leader of 120 nodes.
+
+The leader was killed in each of these runs. All had the changes to links.
+
+| nodes, taps | load average | cores: all; leader | shards moved | all committed past the kill |
+|---|--:|---|--:|--:|
+| 63, 7 | 53 | 1.7; 0.13 | 1.9 s | 2.3 s |
+| 63, 7, with the patch below | 53 | 1.8; 0.13 | 1.8 s | 2.2 s |
+| 63, 140 | 125 | 4.1; 0.12 | 2.9 s | 4.1 s |
+| 120, 20, under `perf` | 86 | 4.6; 0.25 | 4.3 s | not within 36 s |
+| 120, 20, with the patch | 50 | 3.0; 0.17 | 1.9 s | 2.3 s |
+| 200, 20, with the patch | 83 | | no stable leader before the kill | |
+| 200, 20 | 190 | 5.2; 0.25 | 10.7 s | not within 40 s |
+
+The runs that failed were short of processor, and their leaders changed every few seconds. The busiest process of the one that was profiled spent its time on TLS handshakes.
+The likely loop is that a call which takes over 400 ms is tried on a new link too, so a slow leader shakes hands with every node, and stays slow.
+A start of all nodes at once also costs a handshake or more for each pair.
+
+[A patch](experiments/learner-pace.patch) gives nodes without a vote longer before that, and paces their entries. The pace saved the leader nothing with 63 nodes,
+and the runs above differ too much in load to show that the patience helps. It was left out, and deserves a try on a quiet machine.
