@@ -5,13 +5,13 @@ import { ask, go, linkTo, objects, problems, state } from "./query.js";
 
 // [parameter, label, kind], where the kind is a text box's width, a list of choices, or "flag".
 const FIELDS = [
-  ["address", "Address, address:port or prefix", 26],
-  ["peer", "Peer", 20],
+  ["address", "Address, address:port or prefix", 44],
+  ["peer", "Peer", 36],
   ["port", "Port", 5],
   ["tap", "Seen at", 9],
   ["c2s-tap", "Client seen at", 9],
   ["s2c-tap", "Server seen at", 9],
-  ["link", "Loss between (A>B)", 13],
+  ["link", "Loss between (A>B)", 48],
   ["handshake", "Handshake", ["complete", "inferred", "refused", "unanswered", "half_open", "midstream"]],
   ["path", "Path", ["symmetric", "asymmetric", "one_way", "no_reply"]],
   ["partial-scope", "Partial scope", ["own_taps", "other_taps", "origin"]],
@@ -66,7 +66,9 @@ async function openCards(wanted) {
       answer.stopped_by ? "More match than are shown. Narrow the search, or use crosstap connections." : "",
     ].join(" ");
     const isWhole = !answer.doubts.length && !answer.stopped_by;
-    const title = `${isWhole ? "" : "At least "}${records.length} open connection${records.length === 1 ? "" : "s"}`;
+    const open = records.filter((record) => record.ending === "open").length;
+    const ended = open < records.length ? `, and ${records.length - open} that just ended` : "";
+    const title = `${isWhole ? "" : "At least "}${open} open connection${open === 1 ? "" : "s"}${ended}`;
     const doubts = answer.doubts.map((doubt) => html("p", { class: "bad" }, doubt));
     return [card(title, note, doubts, recordTable(records, isWhole ? "No open connection matches." : "Unknown: not everything was searched."))];
   } catch (error) {

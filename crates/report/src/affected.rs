@@ -8,7 +8,7 @@ use std::pin::pin;
 use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::PREFIX_BITS;
 use crosstap_export::{Labels, Problem};
-use crosstap_record::Record;
+use crosstap_record::{Ending, Record};
 use crosstap_sink::{Order, Sink};
 use futures::TryStreamExt;
 use ipnet::IpNet;
@@ -37,7 +37,7 @@ pub struct StillOpen {
 #[derive(Default)]
 struct Losses {
     records: u64,
-    /// Those of them that the nodes still hold.
+    /// Those of them that the nodes still hold, and that have not ended.
     open: u64,
     lost: u64,
     /// Of the directions that lost them.
@@ -74,7 +74,7 @@ pub async fn rank(
     let mut counted = HashMap::new();
     if let Some(OpenPieces { records, labels }) = &open.pieces {
         for record in records.iter().filter(|record| filter.passes(record, labels)) {
-            ranking.add(record, labels).open += 1;
+            ranking.add(record, labels).open += u64::from(record.ending == Ending::Idle);
             counted.insert((record.client, record.server), record.first_seen_us..=record.last_seen_us);
         }
     }

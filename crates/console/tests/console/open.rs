@@ -50,7 +50,7 @@ async fn an_open_piece_is_joined_with_the_sinks_and_has_no_ending() {
         ending: Ending::Idle,
         ..first.clone()
     };
-    *answers.lock().unwrap() = vec![answer(0, vec![later]), answer(1, vec![])];
+    *answers.lock().unwrap() = vec![answer(0, vec![later.clone()]), answer(1, vec![])];
     let (_, text) = server.get("/api/connections", "Host: localhost").await;
     let body: Value = serde_json::from_str(text.split_once("\r\n\r\n").unwrap().1).unwrap();
     let columns = body["columns"].as_array().unwrap();
@@ -62,6 +62,16 @@ async fn an_open_piece_is_joined_with_the_sinks_and_has_no_ending() {
     let Some(chromium) = find_program("chromium") else { return };
     let page = render(&chromium, &server, &format!("?view=connections&address={}", first.client.ip())).await;
     assert!(page.contains("<h2>1 open connection</h2>") && page.contains("<td>open</td>"), "{page}");
+
+    let ended = Record {
+        client: (first.client.ip(), 1).into(),
+        resumed_from_us: None,
+        ending: Ending::Fin,
+        ..later.clone()
+    };
+    *answers.lock().unwrap() = vec![answer(0, vec![later]), answer(1, vec![ended])];
+    let page = render(&chromium, &server, &format!("?view=connections&address={}", first.client.ip())).await;
+    assert!(page.contains("<h2>1 open connection, and 1 that just ended</h2>"), "{page}");
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! An incident on a link: which link, in which minute, and who lost segments there.
 
 use crosstap_export::{Exporter, seal};
-use crosstap_record::{Direction, Handshake, Record};
+use crosstap_record::{Direction, Ending, Handshake, Record};
 use crosstap_report::{
     Kind, OpenPieces, RecordFilter, StillOpen, find_records, parse_time, report, report_with_open,
 };
@@ -129,14 +129,16 @@ async fn open_connections_are_ranked_with_the_records_and_count_once() {
     let with_loss = |port, lost| Record {
         client: (exported.client.ip(), port).into(),
         s2c: Direction { lost_between_taps: Some(lost), ..exported.s2c.clone() },
+        ending: Ending::Idle,
         ..exported.clone()
     };
+    let ended = Record { ending: Ending::Fin, ..with_loss(4, 5) };
     // The first is the sink's piece again. The last has lost nothing.
-    let records = vec![with_loss(1, 6), with_loss(2, 30), with_loss(3, 0)];
+    let records = vec![with_loss(1, 6), with_loss(2, 30), ended, with_loss(3, 0)];
     let open = StillOpen { pieces: Some(OpenPieces { records, labels: found.labels }), doubts: Vec::new() };
     let cells = |rows: Vec<Vec<_>>| Value::from_iter(rows.iter().map(|row| json!([row[0], row[1], row[5]])));
     let table = report_with_open(&fixture.sink, Kind::Links, &query, Some(open)).await.unwrap();
-    assert_eq!(cells(table.rows), json!([["100.64.1.2", 36, 2], ["2001:db8:1:2::1", 9, 0]]));
+    assert_eq!(cells(table.rows), json!([["100.64.1.2", 41, 2], ["2001:db8:1:2::1", 9, 0]]));
 
     let table = report(&fixture.sink, Kind::Links, &query).await.unwrap();
     assert_eq!(cells(table.rows), json!([["2001:db8:1:2::1", 9, null], ["100.64.1.1", 7, null]]));
