@@ -4,7 +4,7 @@ import { html } from "./dom.js";
 import { changed, go, state } from "./query.js";
 
 // [parameter, label, example]
-const FILTERS = [["site", "Site"], ["tap", "Tap"], ["group", "Group"], ["asn", "AS number"], ["link", "Link", "upstream>downstream"]];
+const FILTERS = [["site", "Site"], ["tap", "Tap"], ["group", "Group"], ["asn", "AS number"], ["link", "Link", "from>to"]];
 const TIMES = [["from", "From (UTC)", "2027-01-05 09:30"], ["to", "To (UTC)", "the latest minute"], ["range", "Range", "1h"]];
 const COMPARE = ["compare", "Compare with earlier", "such as 1d"];
 

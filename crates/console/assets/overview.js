@@ -46,7 +46,7 @@ export async function overview(asked) {
   const hasRoutes = !group && !asn;
   // Servers are not counted by tap, but an alert of a flood at one tap leads here, and its victim is the next question.
   const servers = hasRoutes && askRankings((kind, by, limit) => report(kind, { ...time, by, limit, ...leading(kind) }));
-  const [pairs, taps, gaps, worstServers, links, lossOverTime, rttOverTime, [routes], [resent], [rtt], [handshakes], [paths], [loss]] = await Promise.all([
+  const [pairs, taps, gaps, worstServers, links, lossOverTime, rttOverTime, handshakesOverTime, [routes], [resent], [rtt], [handshakes], [paths], [loss]] = await Promise.all([
     hasRoutes ? ask("asymmetry", "pair") : [],
     report("taps", time),
     report("gaps", time),
@@ -54,6 +54,7 @@ export async function overview(asked) {
     hasRoutes ? ask("loss", "link", ROWS_LISTED) : [],
     ask("loss", unitOf(time)),
     ask("rtt", unitOf(time)),
+    ask("handshakes", unitOf(time)),
     ...["asymmetry", "loss", "rtt", "handshakes"].map((kind) => askOfAll(kind, "total", null, { ...leading(kind), compare })),
     ...["asymmetry", "loss"].map((kind) => askOfAll(kind, "total", null, { compare })),
   ]);
@@ -70,11 +71,14 @@ export async function overview(asked) {
   const captureGaps = (row) => (row.retransmitted_pct == null ? null : share(row.capture_gaps, row.packets));
   const lossSeries = [["retransmitted", (row) => row.retransmitted_pct], ["capture gaps", captureGaps]];
   const rttSeries = [["mean", (row) => row.rtt_mean_us], ["base", (row) => row.rtt_base_us]];
+  const handshakeSeries = [["attempts", (row) => row.attempts], ["established", (row) => (row.complete == null ? null : row.complete + row.inferred)]];
   const charts = [
     card("Loss", "Per 100 packets, without handshake retries. Capture gaps are what the taps missed, not what the network lost.",
       chart(lossOverTime, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, ...LOSSY }))),
     card("Round-trip time", "Means over connections. Base is each one's lowest, so the rest is queueing and delayed ACKs.",
       chart(rttOverTime, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, established: "on" }))),
+    card("Handshakes", "Every attempt to connect. A flood raises the attempts, and an outage lowers the established ones.",
+      chart(handshakesOverTime, handshakeSeries, compact, (range) => linkTo("connections", { ...range, tap }))),
   ];
   const top = [...only, tiles({ paths, loss, handshakes }, { routes, resent, rtt }, established == null ? "" : " established")];
   const linkOfPair = (pair) => pairLink(pair, established == null ? null : "on");
@@ -82,10 +86,12 @@ export async function overview(asked) {
   return [
     ...top,
     html("div", { class: "columns" },
-      card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
-        heatmap(taps, pairs, absent, tap, linkOfPair)),
-      html("div", { class: "stack" }, charts, worstLinks(links, empty))),
-    html("div", { class: "columns" }, worstPairs(pairs, linkOfPair, routes?.asymmetric_pct == null ? "Unknown." : empty), percentileCard(rtt)),
+      html("div", { class: "stack" },
+        card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
+          heatmap(taps, pairs, absent, tap, linkOfPair)),
+        worstPairs(pairs, linkOfPair, routes?.asymmetric_pct == null ? "Unknown." : empty)),
+      html("div", { class: "stack" }, charts)),
+    html("div", { class: "columns" }, worstLinks(links, empty), percentileCard(rtt)),
     ...(tap || site ? [html("h1", {}, "At all taps together")] : []),
     rankingCards(worstServers, empty),
   ];

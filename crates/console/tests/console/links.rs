@@ -124,6 +124,10 @@ async fn a_flood_moves_the_handshakes_and_not_the_asymmetry() {
     for (title, value) in [("Connections", "10"), ("Established", "10%"), ("Asymmetric", "0%")] {
         assert!(page.contains(&format!("<span>{title}</span><b>{value}</b>")), "{title}: {page}");
     }
+    let (_, chart) =
+        page.split_once("attempts and established by minute").expect("the handshakes have a chart");
+    let (chart, _) = chart.split_once("</svg>").unwrap();
+    assert!(chart.contains(">10</text>") && chart.contains(">11:00</text>"), "{chart}");
 }
 
 #[tokio::test]

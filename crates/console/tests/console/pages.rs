@@ -18,7 +18,7 @@ async fn the_overview_leads_to_the_connections_that_it_counts() {
     let overview = render(&chromium, &server, "").await;
     assert!(overview.contains("<span>Connections</span><b>4K</b>"), "{overview}");
     assert!(overview.contains("Heat map of 140 taps") && overview.contains("&lt;b id=tap&gt;&amp;"));
-    assert_eq!(overview.matches("class=\"series\"").count(), 4);
+    assert_eq!(overview.matches("class=\"series\"").count(), 6);
 
     // Taps 0 and 1 are the busiest pair.
     let start =
