@@ -54,10 +54,12 @@ The leader was killed in each of these runs. All had the changes to links.
 | 63, 7 | 53 | 1.7; 0.13 | 1.9 s | 2.3 s |
 | 63, 7, with the patch below | 53 | 1.8; 0.13 | 1.8 s | 2.2 s |
 | 63, 140 | 125 | 4.1; 0.12 | 2.9 s | 4.1 s |
+| 63, 140 | 113 | 4.9; 0.22 | 2.4 s | 3.2 s |
 | 120, 20, under `perf` | 86 | 4.6; 0.25 | 4.3 s | not within 36 s |
 | 120, 20, with the patch | 50 | 3.0; 0.17 | 1.9 s | 2.3 s |
 | 200, 20, with the patch | 83 | | no stable leader before the kill | |
 | 200, 20 | 190 | 5.2; 0.25 | 10.7 s | not within 40 s |
+| 200, 20, which took 40 s to form | 161 | 4.8; 0.24 | 2.4 s | 3.9 s |
 
 The runs that failed were short of processor, and their leaders changed every few seconds. The busiest process of the one that was profiled spent its time on TLS handshakes.
 The likely loop is that a call which takes over 400 ms is tried on a new link too, so a slow leader shakes hands with every node, and stays slow.
@@ -65,3 +67,6 @@ A start of all nodes at once also costs a handshake or more for each pair.
 
 [A patch](experiments/learner-pace.patch) gives nodes without a vote longer before that, and paces their entries. The pace saved the leader nothing with 63 nodes,
 and the runs above differ too much in load to show that the patience helps. It was left out, and deserves a try on a quiet machine.
+
+`crosstap-sim large 200 1000` passes with these changes. Shards were without an owner for 1.65 s, and the worst record took 19.5 s. In the dev profile
+it takes 13 minutes of processor and 2.2 GB, so CI does not run it.
