@@ -55,10 +55,10 @@ Polling the nodes every 20 ms in place of 100 took 0.1 s of `demo`'s CPU, and ca
 - **One reading.** The first decides the tunnel depth, the sorter's size, the drops and the grouping, and any frame can change them. Records of a large file
   would have left by then. Small files could be sampled during the first reading, on the guess that each is a tap. By the profile that saves
   5%, or 20% with gzip. But it wastes the work on a rotation, and `demo` has no hash key yet.
-- **Slices in place of blocks.** `analyze` turns rows into segments, copies those into blocks, and scatters them into columns. Blocks of
-  coded slices would be a tenth as large and use the cluster's own reader. That is the next thing to try. A round may end within a block, so a slice would have to be split by time.
+- **Slices in place of blocks.** They would be a tenth as large and use the cluster's own reader. But a large file's steps never become blocks,
+  so it would only gain a coding and a decoding. A round may also end within a block, so a slice would have to be split by time.
 
-## Result
+## First result
 Format 3, rows and spans are included, as first built. Multiples of 80ce08a3's speed by CPU, and in brackets on the clock, from `scripts/many-files.py`.
 The first three sets have a new seed and are medians of three alternating runs. `medium` has the seed used for tuning, was timed without the script, and its `demo` ran once.
 
@@ -85,3 +85,32 @@ Beside Argus, by `scripts/beside-peers.sh` on a new seed, in CPU seconds as medi
 | 10 a connection, 300 k open | 3.96 | 26.78 | 6.8x |
 
 One file of 3.8 M packets took 0.83 s of CPU, 1.22 s through a pipe with its writer, and 2.05 s as gzip, which is inflated twice. That was before rows and spans.
+
+## Rows in blocks, and the fixed costs of `demo`
+The profile of `analyze --threads 1` on one generated file with 100 packets a connection, in percent:
+
+| kernel's copy, twice | first touch | parsing | first reading | sorting rows into segments | segments into columns | logs, tracker, export, rest |
+|--:|--:|--:|--:|--:|--:|--:|
+| 16 | 12 | 8 | 4 | 4 | 4 | 52 |
+
+With 10 packets a connection, inference and tables take over 30%, first touch 16% and export 14%. First touch varies from 1% to 22% between runs.
+So the copies on the way to the tracker can give 8% at most, and one reading in place of two 12%.
+
+Each attempt beside the build before it, as medians of three to five. Equal runs differed by up to a half.
+
+| attempt | before | after | kept |
+|---|--:|--:|---|
+| A new design: blocks and sorted runs hold rows of 32 bytes, and the batch is filled straight from those. CPU s on that file | 2.74 | 2.59 | yes |
+| the same, resident MB on `whole` with one thread | 219 | 169 | |
+| With that, the sort fetches the log's next chunk, and rows without an extra have a path of their own. CPU s, beside segments | 1.73 | 1.47 | yes |
+| Reads that are aligned, or of 32 or 256 KiB. ms for one reading of 884 MB, by a bare loop | 246 | 239 to 254 | no |
+| AWS-LC is seeded by the kernel and RDRAND, not by CPU jitter. ms of `demo`'s profile | 100 | not built in | yes |
+| A new cluster's founder asks for pre-votes at once. Seconds of `demo` on the clock | 2.19 | 1.64 | yes |
+| `demo` with 24 shards for 96, CPU s | 2.25 | 2.18 | no |
+| with 12 | 2.25 | 2.06 | no |
+| with 12, and one worker in each node | 2.25 | 2.09 | no |
+
+The third row overstates its gain. In the profile, sorting and filling together take as long as before, beside parsing. Rows are kept for their memory.
+Twelve shards would leave a larger machine or `--nodes` without work, for a gain within the noise.
+
+`demo` on 140 files makes 420 TLS handshakes, with about 0.25 s of cryptography. They stay, since every tap has its own certificate, as in a real cluster.
