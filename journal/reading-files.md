@@ -114,3 +114,19 @@ The third row overstates its gain. In the profile, sorting and filling together 
 Twelve shards would leave a larger machine or `--nodes` without work, for a gain within the noise.
 
 `demo` on 140 files makes 420 TLS handshakes, with about 0.25 s of cryptography. They stay, since every tap has its own certificate, as in a real cluster.
+
+## Second result
+By the same two scripts, on the new seed 8317, with under 0.1% of steal time. The build also has links that join small messages in one write.
+The files' rows are multiples of 80ce08a3's speed by CPU, and in brackets on the clock, on two cores. They are medians of seven runs with LTO. All others are of three.
+
+| | without LTO | with LTO, as released | CPU s with LTO | the other's |
+|---|--:|--:|--:|--:|
+| `analyze`, `whole` | 2.7 (2.5) | 2.6 (3.2) | 0.60 | 1.54 |
+| `analyze`, `small` | 2.5 (3.2) | 3.0 (3.8) | 0.92 | 2.77 |
+| `demo`, `whole` | **1.66 (1.91)** | **1.78 (1.92)** | 1.92 | 3.41 |
+| `demo`, `small` | **1.97** (2.04) | 2.03 (2.36) | 2.39 | 4.86 |
+| beside Argus, 100 packets a connection | **4.8** | **4.9** | 1.29 | 6.33 |
+| 10 a connection, 100 k open | **4.4** | **4.4** | 1.86 | 8.28 |
+| 10 a connection, 300 k open | 7.2 | 5.3 | 4.67 | 24.89 |
+
+Bold figures still miss. By the profiles, what is left is one reading in place of two, and a cheaper export of short connections.
