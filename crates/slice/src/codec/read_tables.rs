@@ -74,10 +74,14 @@ fn layout<const N: usize>(classes: &[Class; N], scales: [u32; 2], lasting: &[u32
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 pub struct ReadTable<const N: usize> {
-    /// For each number a [`Layout`], and one more vector: for each kind, where the next packet's context begins in `entries`.
+    /// For each number a [`Layout`], and one more vector: for each kind, where the next packet's context begins in `ranks`
+    /// and, in the upper half, in `entries`.
     words: [u32; (1 << u16::BITS) + (2 << u8::BITS)],
-    /// By context and the stream's next bits.
-    entries: [Entry; 1 << u16::BITS],
+    /// By context and the stream's next bits, the word's place among its context's entries. All of them are read about
+    /// equally often, so they are single bytes to spare the cache.
+    ranks: [u8; 1 << u16::BITS],
+    /// Each context's words, the shortest first.
+    entries: [Entry; (1 << u16::BITS) + (1 << u8::BITS)],
     /// For symbols that come by their numbers. The number counts as the word.
     numbered: [Entry; NUMBERS],
 }
@@ -163,8 +167,9 @@ impl<const N: usize> ReadTable<N> {
     /// The word with which `bits` begin, in the context that follows from the `previous` symbol and a `kind` of shape.
     #[inline(always)]
     fn word(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Symbol {
-        let context = self.words[(previous.0 | kind) + VECTORS * N] as u16;
-        self.entries[usize::from(context) | low_bits(bits, longest_word(N)) as usize].symbol(0)
+        let context = self.words[(previous.0 | kind) + VECTORS * N];
+        let rank = self.ranks[usize::from(context as u16) | low_bits(bits, longest_word(N)) as usize];
+        self.entries[(context >> u16::BITS) as usize..][usize::from(rank)].symbol(0)
     }
 
     /// The symbol with which `bits` begin, in the context that follows from the `previous` one and a `kind` of shape.
@@ -208,12 +213,14 @@ impl<const N: usize> ReadTable<N> {
             word_len_and_kind: NUMBER_BITS as u8,
         };
         self.numbered.fill(escape);
+        let first_entry =
+            |context: usize| model.codes[..context].iter().map(|code| code.len()).sum::<usize>();
         for (number, words) in self.words.chunks_mut((VECTORS + 1) * N).enumerate().take(NUMBERS) {
             let (vectors, contexts) = words.split_at_mut(VECTORS * N);
-            contexts
-                .iter_mut()
-                .zip(model.next[number])
-                .for_each(|(start, context)| *start = u32::from(context) << longest_word(N));
+            contexts.iter_mut().zip(model.next[number]).for_each(|(start, context)| {
+                *start =
+                    (first_entry(context.into()) as u32) << u16::BITS | u32::from(context) << longest_word(N)
+            });
             if let Some(&symbol) = model.symbols.get(number) {
                 vectors.copy_from_slice(layout(&classes(fields, symbol)).as_flattened());
                 let (len, kind) = (len_of(number, NUMBER_BITS), shape::kind(symbol) as u8);
@@ -224,13 +231,19 @@ impl<const N: usize> ReadTable<N> {
                 };
             }
         }
-        for (code, entries) in model.codes.iter().zip(self.entries.chunks_mut(1 << longest_word(N))) {
-            for &Word { number, bits, len } in code {
+        for (context, (code, ranks)) in
+            model.codes.iter().zip(self.ranks.chunks_mut(1 << longest_word(N))).enumerate()
+        {
+            let mut words = Vec::from_iter(code);
+            words.sort_by_key(|word| word.len);
+            for (rank, &Word { number, bits, len }) in words.into_iter().enumerate() {
                 let Entry { layout, word_len_and_kind, .. } = self.numbered[number];
                 let word_len_and_kind =
                     word_len_and_kind >> Entry::KIND_SHIFT << Entry::KIND_SHIFT | len as u8;
-                let entry = Entry { layout, len: len_of(number, len), word_len_and_kind };
-                entries[bits as usize..].iter_mut().step_by(1 << len).for_each(|own| *own = entry);
+                self.entries[first_entry(context) + rank] =
+                    Entry { layout, len: len_of(number, len), word_len_and_kind };
+                let rank = u8::try_from(rank).expect("no context has over 256 words");
+                ranks[bits as usize..].iter_mut().step_by(1 << len).for_each(|own| *own = rank);
             }
         }
     }

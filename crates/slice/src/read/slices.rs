@@ -15,8 +15,8 @@ use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, read_entr
 
 /// How many pieces ahead their bytes are fetched.
 const PIECES_AHEAD: usize = 6;
-/// Covers the shapes of most pieces. The processor's own prefetcher takes over in a long one.
-const PREFETCH_BYTES: usize = 128;
+/// At each end of a piece, since it is read from both. The processor's own prefetcher takes over in a long one.
+const PREFETCH_BYTES: usize = 256;
 
 /// It carries nothing from step to step but its memory.
 pub struct StepReader {
@@ -270,8 +270,9 @@ impl Filler<'_> {
         for (at, listed) in pieces.iter().enumerate() {
             if let Some(Listed { piece, slice }) = ahead.get(at) {
                 let bytes = self.slices[*slice as usize].1.as_ptr();
-                prefetch_bytes(bytes.wrapping_add(piece.start as usize), PREFETCH_BYTES);
-                prefetch(bytes.wrapping_add(piece.end() - 1));
+                let len = PREFETCH_BYTES.min(usize::from(piece.bytes).div_ceil(2));
+                prefetch_bytes(bytes.wrapping_add(piece.start as usize), len);
+                prefetch_bytes(bytes.wrapping_add(piece.end() - len), len);
             }
             let (tap, bytes) = self.slices[listed.slice as usize];
             sink.tap = tap;
