@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use bytemuck::{Zeroable, zeroed_box};
 
-use super::bits::low_bits;
+use super::bits::{WORD_BITS, low_bits};
 use super::codes::{
     FIRST_SUMMARY, Model, NUMBER_BITS, NUMBERS, UNLISTED, WIDE_BITS, Word, longest_word, raw_bits,
 };
@@ -23,48 +23,47 @@ pub struct ReadTables {
 pub static READ_TABLES: LazyLock<Box<ReadTables>> = LazyLock::new(|| {
     let (mut tables, [shapes, clocks]) = (zeroed_box::<ReadTables>(), Model::both());
     tables.shapes.fill(&shapes, &shape::FIELDS, shape_layout);
-    tables.clocks.fill(&clocks, &clocks::FIELDS, clocks_layout);
+    tables.clocks.fill(&clocks, &clocks::FIELDS, layout);
     tables
 });
 
-/// A symbol's classes, as five vectors that work out all its fields at once.
+/// A symbol's classes, as three vectors that work out all its fields at once.
 ///
 /// | vector | content |
 /// |---|---|
-/// | shifts, masks | where each field lies in the raw bits |
+/// | forms | where each field begins in the raw bits, and its class's flags: see [`form`] |
+/// | masks | the field's bits from there on |
 /// | bases | what is added to that |
-/// | scales | zero or one, unless the class is scaled: see [`shape_layout`] and [`clocks_layout`] |
-/// | kept | the bits of the previous packet's value that the number is added to |
 pub type Layout<const N: usize> = [[u32; N]; VECTORS];
-const VECTORS: usize = 5;
+const VECTORS: usize = 3;
 
-/// A number is multiplied by its scale or by the unit, whichever is less.
+/// The parts of a word in a layout's first vector. They share it, so that a layout takes one cache line less.
+pub mod form {
+    pub const SHIFT: u32 = 0xffff;
+    pub const IS_SCALED: u32 = 1 << 30;
+    pub const IS_CHANGE: u32 = 1 << 31;
+}
+
 #[inline(always)]
 pub fn shape_layout(classes: &[Class; 8]) -> Layout<8> {
-    let mut layout = layout(classes, [1, u32::MAX], &shape::LASTING);
+    let mut layout = layout(classes);
     if !classes[shape::END].is_change {
         // It takes the length out of the raw bits once more.
         layout.iter_mut().for_each(|vector| vector[shape::END] = vector[shape::LEN]);
-        let [_, _, bases, _, kept] = &mut layout;
-        (bases[shape::END], kept[shape::END]) =
-            (bases[shape::LEN].wrapping_add_signed(classes[shape::END].base), u32::MAX);
+        let [forms, _, bases] = &mut layout;
+        bases[shape::END] = bases[shape::LEN].wrapping_add_signed(classes[shape::END].base);
+        forms[shape::END] |= form::IS_CHANGE;
     }
     layout
 }
 
-/// The ticks that are added to a number are the pause's product with its scale.
 #[inline(always)]
-pub fn clocks_layout(classes: &[Class; 4]) -> Layout<4> {
-    layout(classes, [0, clocks::TICKS_PER_US.0], &[0; _])
-}
-
-#[inline(always)]
-fn layout<const N: usize>(classes: &[Class; N], scales: [u32; 2], lasting: &[u32; N]) -> Layout<N> {
+pub fn layout<const N: usize>(classes: &[Class; N]) -> Layout<N> {
     let (mut layout, mut shift) = ([[0; N]; VECTORS], 0);
     for (at, class) in classes.iter().enumerate() {
-        let kept = if class.is_change { u32::MAX } else { lasting[at] };
-        let (mask, scale) = (low_bits(u64::MAX, class.width.into()), scales[usize::from(class.is_scaled)]);
-        let own = [shift, mask, class.base as u32, scale, kept];
+        let flags =
+            u32::from(class.is_scaled) * form::IS_SCALED + u32::from(class.is_change) * form::IS_CHANGE;
+        let own = [shift | flags, low_bits(u64::MAX, class.width.into()), class.base as u32];
         layout.iter_mut().zip(own).for_each(|(vector, word)| vector[at] = word);
         shift += u32::from(class.width);
     }
@@ -178,15 +177,18 @@ impl<const N: usize> ReadTable<N> {
         self.follow_number(self.word(previous, kind, bits), bits)
     }
 
-    /// As [`symbol`](Self::symbol), unless that is wide or not listed.
+    /// As [`symbol`](Self::symbol), unless that is wide or not listed, or `bits` may end within the next word.
+    ///
+    /// `early` equals `bits` for the length of a word. It is known sooner, so the look-up need not wait for the stream.
     #[inline(always)]
-    pub fn narrow_symbol(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Option<Symbol> {
-        let word = self.word(previous, kind, bits);
+    pub fn narrow_symbol(&self, previous: LayoutPlace, kind: usize, early: u64, bits: u64) -> Option<Symbol> {
+        let word = self.word(previous, kind, early);
         if word.len != 0 {
             return Some(word);
         }
         std::hint::cold_path();
-        Some(self.follow_number(word, bits)).filter(|symbol| symbol.len != 0)
+        Some(self.follow_number(word, bits))
+            .filter(|symbol| (1..=(WORD_BITS - longest_word(N)) as usize).contains(&symbol.len))
     }
 
     #[inline(always)]
