@@ -76,6 +76,33 @@ I had guessed 60 instructions and 4 ns for the reader. The compiler's copies and
 Not built, only estimated: a reader in columns, with codes apart from raw bits, might save 2 ns. Huffman codes for the heads' classes would save 0.04 B, and the
 phase of a host's millisecond clock as much. Going much below 3.8 B needs names for connections that outlast a slice, and then slices no longer stand alone.
 
+## The reader beside a tracker
+In the `tracker` example the reader's loop had 19% of the analysing thread's samples, and the next function 7%. A quarter of the loop's samples
+followed the look-up of the clocks' word, an eighth the first load of their layout, and 8% the loads of the slice's bytes. So these changes aim at the cache.
+
+The versions ran at once on one core, with AVX-512, 6 or 9 times. Single ratios scatter by about 3%, so **no row is proved by itself**.
+
+    tracker load full,taps=14,scale=0.0004,duration=24s --shards 4 --step 2s --warm-up 6s --threads 1
+
+| change | time of `Tracker::analyse` |
+|---|--:|
+| a word is found through a table of bytes, of 24 KiB for 96, at the price of one more load | −1.5% |
+| a piece is fetched ahead at both ends, up to 256 B each | −1% |
+| the three rare columns are stored only where a vector needs them | −0.5% |
+| these three together; then again on a quieter machine | −3%; 0% |
+| the next word comes from the bits left over, and does not wait for a load | −0.5% |
+| layouts of four vectors for six, which is one cache line for the clocks | −1% |
+
+All are kept. Together, as medians of six ratios with `seed=4711`:
+
+| traffic | AVX-512 | the reader with AVX2 |
+|---|--:|--:|
+| as above | 0.97 | 1.00 |
+| `scale=0.0002,packets=60` | 0.97 | 1.00 |
+| `scale=0.0001,packets=10` | 1.00 | 0.97 |
+
+That is far less than the samples suggested. Not built: decoding two pieces in turn, which would hide the look-ups' latency rather than shorten it.
+
 ## Limits
 - A step is at most 2^24 µs. No release has allowed a batch over 10 s.
 - Only the five marks that have a meaning are stored.

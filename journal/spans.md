@@ -83,6 +83,9 @@ And spans first expected one lane for each vantage, while the codec cuts a long 
 
 Not built: a short path for retransmissions, which would write their rules twice, and spans at parallel taps or behind a mirror that keeps the TTL.
 
+Five later changes to [the reader](column-codec.md#the-reader-beside-a-tracker) took off 0 to 3%, so the aims are still missed.
+With 10 packets a connection the profile before them was flat: the reader's loop had 8% of the thread, and no other function of the program over 4.2%.
+
 ## Equality
 `tcp/tests/tcp/spans.rs` compares the whole state with the general path's after each call, with random cuts and on every instruction set. Its input is long transfers with
 skew and damage, mirrors, spraying, nonsense, generated traffic and the lab captures. It also passed 25,000 seeds.
