@@ -77,7 +77,7 @@ export async function overview(asked) {
       chart(lossOverTime, lossSeries, percent, (range) => linkTo("connections", { ...range, tap, ...LOSSY }))),
     card("Round-trip time", "Means over connections. Base is each one's lowest, so the rest is queueing and delayed ACKs.",
       chart(rttOverTime, rttSeries, millis, (range) => linkTo("connections", { ...range, tap, established: "on" }))),
-    card("Handshakes", "Every attempt to connect. A flood raises the attempts, and an outage lowers the established ones.",
+    card("Handshakes", "Every attempt to connect. A flood raises the attempts, and an outage lowers the established ones. The latest point is too low until its time is over.",
       chart(handshakesOverTime, handshakeSeries, compact, (range) => linkTo("connections", { ...range, tap }))),
   ];
   const top = [...only, tiles({ paths, loss, handshakes }, { routes, resent, rtt }, established == null ? "" : " established")];
