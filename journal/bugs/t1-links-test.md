@@ -19,3 +19,9 @@ failing after its fix. That the last check ran so late that its 30 s missed the 
   `scripted::of_all_routes_only_those_with_a_delay_are_slow`, whose times are written.
 - The faults wait until the traffic has run for 5 s.
 - The other taps' gaps are judged from the end of the faults, over 10 s and over 30 s, and no longer from whenever the check runs.
+
+## Once more, in 0.7.0
+
+At b417d51a and a load average of 80, the tap behind the dead link had no gap. The test's own links had held packets for up to 490 ms. A pause of over 300 ms
+ends a tap's steady traffic, and only a tap that has been steady for 3 s can go dark. That is the likely cause; the failure was not reproduced.
+The faults now begin only once the links' thread has gone 5 s without a stall. The checks are the same.

@@ -128,8 +128,11 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
     }
     assert_eq!(report(&rig.sink(), "loss --by link"), []);
     thread::sleep(BUSY_AFTER.saturating_sub(began.elapsed()));
-    // The faults' first minute must hold enough of them to be judged.
-    while !(2..50).contains(&(wall_us() % MINUTE_US / SECOND_US)) {
+    // The faults' first minute must hold enough of them to be judged, and a stall of the links ends the taps' busy time.
+    while !(2..50).contains(&(wall_us() % MINUTE_US / SECOND_US))
+        || wall_us() < switches.stalled_us.load(Relaxed) + BUSY_AFTER.as_micros() as u64
+    {
+        assert!(began.elapsed() < 2 * LIMIT, "the links' thread keeps stalling");
         thread::sleep(Duration::from_millis(300));
     }
     switches.faults.store(true, Relaxed);

@@ -13,7 +13,7 @@ use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc;
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
@@ -91,7 +91,12 @@ pub type Delays = BTreeMap<&'static str, Vec<RangeInclusive<u64>>>;
 pub struct Switches {
     pub faults: AtomicBool,
     pub stop: AtomicBool,
+    /// When the links' thread was last held up for `STALL`, by the wall clock.
+    pub stalled_us: AtomicU64,
 }
+
+/// Little more than this ends a tap's steady traffic.
+const STALL: Duration = Duration::from_millis(200);
 
 pub struct Network {
     routes: &'static [Route],
@@ -168,10 +173,13 @@ impl Network {
     fn carry(&self, clients: &File, servers: &File, switches: &Switches) -> (Truths, Delays) {
         let (mut truths, mut delays) = (Truths::new(), Delays::new());
         let mut links = vec![(0, VecDeque::new()); self.routes.len()];
-        let mut began = None;
+        let (mut began, mut round) = (None, Instant::now());
         // What is on a link at the end still arrives, or a sound link would have lost it.
         let take = |wire| if switches.stop.load(Relaxed) { None } else { receive(wire) };
         while !switches.stop.load(Relaxed) || links.iter().any(|(_, queue)| !queue.is_empty()) {
+            if std::mem::replace(&mut round, Instant::now()).elapsed() > STALL {
+                switches.stalled_us.store(wall_us(), Relaxed);
+            }
             began = began.or(switches.faults.load(Relaxed).then(Instant::now));
             let fault_of = |route: &Route| if began.is_some() { route.fault } else { Fault::None };
             let has_lasted = |time| began.is_some_and(|began| began.elapsed() >= time);
