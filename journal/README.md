@@ -56,6 +56,10 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Slice codec](slice-codec.md) | Byte fields behind a one-byte control, in batches of 250 ms, against varints, columns and bit fields. |
 | [Coding stretches](coding-stretches.md) | Eight lanes of whole bytes an item, and a table of stretches that a node adds up, against bit fields and a list of layouts. |
 | [Layouts for lanes](slice-layouts.md) | Numbered layouts of bit widths: 14% fewer bytes for 1.7 ns. A stream of bits was too slow. |
+| [Slice format 3](column-codec.md) | Lossless columns with trained codes. It replaces the earlier codec and its layouts. |
+| [Rows at the tap](rows-at-the-tap.md) | Rows of 32 bytes and a cache of directions, and why the speed targets are missed. |
+| [Several cores](live-cores.md) | One feed with threads before and behind it, against fanout. |
+| [Reading files](reading-files.md) | Bookmarks and a cheaper first reading; the fixed costs of `demo`. |
 
 ## One connection
 
@@ -79,6 +83,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Dead links](dead-links.md) | Name a link only when transfers to three receivers stop on it together. What handshakes as evidence cost, and what was deleted. |
 | [Fresh captures](fresh-captures.md) | What captures that nothing was tuned to broke, what was fixed, and what still fails. |
 | [Public captures](public-captures.md) | Each disagreement with tshark, and which side is right. |
+| [Spans](spans.md) | Ordinary packets go many at a time, in place of the fast path. |
 
 ## One shard
 
@@ -96,6 +101,8 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [The nodes' CPU time](node-cpu-time.md) | Decode by table, and sort keys by shape. The aim of 70 ns a packet is missed, with no hot spot left. |
 | [Analyze](analyze.md) | Fold files as a tap does, cut them into rounds by size, and give the tracker runs, not slices. |
 | [Many files](many-files.md) | Look at small files whole, since looking at less loses findings, and let that be their only reading. |
+| [The tracker's stages](tracker-stages.md) | Each mechanism owns its state, and records leave in one kind of batch. |
+| [Smaller deltas](smaller-deltas.md) | Fitted bit widths, and how far the entropy lets that go. |
 
 ## The cluster
 
@@ -126,6 +133,10 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [A queue for log lines](log-queue.md) | A thread of its own writes a server's log, so a slow disk or reader stalls no answer. |
 | [Memory through a failover](memory-through-a-failover.md) | Why survivors passed their budget, and what keeps them within it. |
 | [Counting late records](counting-late-records.md) | A commit stores when its records' deadlines began, so any node can count them. |
+| [Turns](turns.md) | A node calls on a few taps at a time. It replaces credit. |
+| [Commits in flight](commits-in-flight.md) | Four at once, in place of the ration; no staged upload. |
+| [Capacity](capacity.md) | Placement by how busy a node is, in place of load shedding; any thread takes any shard. |
+| [Idle links and many nodes](idle-links-and-many-nodes.md) | What an idle link costs, and runs with up to 200 nodes. |
 
 ## Export
 
@@ -146,6 +157,8 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [S3 and containers](s3-answers-and-container-capture.md) | Three habits of the S3 library, the sink's mount, and capturing in a container. |
 | [Outbox backlog](outbox-backlog.md) | Uploads adapt to the link, so that a backlog drains. |
 | [Private by default](private-by-default.md) | Files are for their owner alone, and the console has a token. |
+| [The next questions](next-questions.md) | Percentiles, victims, autonomous systems, plain words and the login proxy. |
+| [Digests](digests.md) | A week's report reads merged hours and days. |
 
 ## Testing the whole
 

@@ -18,6 +18,11 @@ Worst first.
 | Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
 | A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
 | When memory is short, a failover can take 4.2 to 4.7 s on a busy machine, where 4 s are promised. `resume-after-eviction` and `evict-and-kill` then fail. 0.6.0 is at the limit too | [fault test](fault-test-results.md#for-070) |
+| With 120 or 200 nodes on a machine that is short of processor, the leader can change again and again after a leader's death | [many nodes](idle-links-and-many-nodes.md) |
+| In the simulator, a site cut of 20 s makes records up to 7 s late on links with twice the usual traffic's room. With links a fifth too narrow, records become partial in 2 seeds of 5 | [turns](turns.md) |
+| A leader on a lossy link can propose to fence a sound node: `half-lossy-leader` failed 1 run of 5 | [lossy links](bugs/node-on-a-lossy-link.md) |
+| A live agent that is stopped while its rings fill loses a few hundred frames. The batches are marked | [several cores](live-cores.md) |
+| A report of over three hours misses a late summary until the leader has checked that digest again | [digests](digests.md) |
 | Drop counts are lost without a mark if the sink is away for over an hour and the leader changes | [summaries](figures-in-summaries.md) |
 | After a tap's gap of tens of seconds, its rows stay short of whole for long, and the alerts for handshakes, RTT and asymmetry are silent there. Not traced | [alerts](traffic-alerts.md) |
 | A real connection of over 100,000 packets a second that passes a bound counts as a flood. A storm of repeats in an old connection does not for a long time | [floods](flood-on-one-key.md) |
