@@ -40,6 +40,15 @@ In Chromium at 1,280 pixels, the overview and the pages of links and connections
 A bad table of autonomous systems was refused with its line, and the old one stayed. A good one was in use on all nodes within 8 s, and moved one client to its new system.
 With `--user-header`, no name, an empty one or two got 403, and no password 401. `/metrics` needed no name, and all four look-ups were logged with theirs.
 
+## Thirty healthy minutes
+
+Three nodes took `carrier,taps=14,pps=30k,pair-loss=0%` live from 16:24:25 to 16:54:32, which was 47 M packets. The leader was killed at 16:34:24 and started again 90 s later.
+One tap's agent was stopped at 16:41:54, for 5 s.
+
+**No alert of any kind fired**, and no record was late. The only traffic alert that was ever pending was `TrafficFiguresStale`, at the start.
+All 121 scrapes of the console succeeded, and its minute changed 29 times. The total was not whole in two minutes. At the end there were 764 traffic series, with a loss ratio for 58 links.
+All 15 watched rows had usual figures for handshakes and RTT, but only two had enough connections for asymmetry. Of the links that lost 20 segments in a minute, the worst reached 81% of its threshold.
+
 ## Faults found
 
 Fixed:
