@@ -63,7 +63,7 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
 #[test]
 fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_the_taps_gap() {
     const BATCH_US: u64 = 250_000;
-    let (mut rig, began_us) = (Rig::start(1, &["a"], IDLE_TIMEOUT), wall_us());
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
     rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
@@ -78,7 +78,22 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
     rig.cluster.nodes[0].start().unwrap();
     let status = rig.cluster.wait_for("catch up", LIMIT, |status| status.committed_us > ended_us).unwrap();
     let gap_us = status.taps[0].gap_us;
-    assert!((20 * BATCH_US..wall_us() - began_us).contains(&gap_us), "{gap_us}");
+    // A silent pipe is missing time too, from a little before its agent's start.
+    let missing_us = || {
+        let steps = crosstap_agent::history::read(&path).unwrap().into_iter().flat_map(|line| {
+            let span_us = match line.event {
+                Event::Pushed { from_us: from_us @ 1.., to_us, lossy: true, .. } => from_us..to_us,
+                Event::Ack { step_us, status: AckStatus::Dropped, .. } => step_us..step_us + BATCH_US,
+                _ => 0..0,
+            };
+            span_us.step_by(BATCH_US as usize)
+        });
+        std::collections::BTreeSet::from_iter(steps.filter(|&us| us < status.committed_us)).len() as u64
+            * BATCH_US
+    };
+    assert!(gap_us >= 20 * BATCH_US, "{gap_us}");
+    // The history is written a moment late.
+    wait_until(&format!("a history that explains a gap of {gap_us} us"), || gap_us <= missing_us());
 }
 
 struct KilledOnDrop(Child);
