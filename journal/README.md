@@ -158,6 +158,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Outbox backlog](outbox-backlog.md) | Uploads adapt to the link, so that a backlog drains. |
 | [Private by default](private-by-default.md) | Files are for their owner alone, and the console has a token. |
 | [The next questions](next-questions.md) | Percentiles, victims, autonomous systems, plain words and the login proxy. |
+| [An operator's trial](operator-trial.md) | Alerts, console and reports against real TCP, and thirty healthy minutes. |
 | [Digests](digests.md) | A week's report reads merged hours and days. |
 
 ## Testing the whole

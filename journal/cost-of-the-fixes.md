@@ -100,3 +100,18 @@ Nodes and agents of two releases cannot run together, and there is no way back.
 
 The total is within the noise, but the nodes took 4 to 9% longer in each pair. No change was measured alone.
 The crates' `src` folders gained about 12,400 lines and lost 6,600, tests in them included. `inputs` lost 1,400 net, and `tcp` gained 1,100, where the aim was none.
+
+## With the column codec, rows and spans
+
+`crosstap bench` on an idle machine of 32 cores, alternately with 80ce08a3, in M packets per CPU-second. The aim was 1.4 times, and is missed.
+
+| build | seed | 80ce08a3 | new | ratio of medians | agents, ns | nodes, ns | resident, B: 80ce08a3; new |
+|---|--:|---|---|--:|---|---|---|
+| ac9d4894 | 1 | 4.14, 4.35, 4.28 | 4.86, 4.62, 4.19 | 1.08 | 88, 91, 99 | 118, 126, 139 | 438 to 479; 392 to 432 |
+| 07fc9968 | 58213 | 4.05, 4.90, 4.33 | 4.95, 5.27, 4.52 | 1.14 | 86, 80, 93 | 116, 110, 128 | 455 to 484; 429 to 459 |
+| c5272db7 | 77190 | 4.12, 4.36, 4.07 | 5.12, 5.39, 4.99 | 1.24 | 81, 77, 83 | 114, 109, 117 | 399 to 406; 366 to 415 |
+
+In the last row, wire bytes fell from 6.91 to 3.91, and commit bytes from 1.51 to 1.40. The whole was not timed with AVX2 alone.
+
+At 07fc9968 on six cores of a busy machine, agents took 63 ns and nodes 97. Why the idle machine is slower was not traced. There the first touch of memory was 10 ns in the agents' process.
+Earlier, a node's threads other than workers took 21 ns. [Rows](rows-at-the-tap.md), [the codec](column-codec.md) and [spans](spans.md) have the stages' profiles and attempts.

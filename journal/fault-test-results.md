@@ -443,3 +443,11 @@ So both releases are at the limit when memory is short, and this one may be a li
 All of 10,000 new simulator seeds from 9,300,000 pass at 9a2e4db0, as did 10,000 from 9,100,000 at 3687a0c6. Three that failed earlier [are fixed](bugs/abandoned-shard-blames-a-recording.md).
 Of the 81 scripts that first showed the bugs of 0209a84, 79 passed on the first build above. The other two need a new explicit step, and pass as copies with it: `--complete` in
 `ack_sticks_after_loss.py`, and `--force-vote` in `cannot-change-the-only-voters-address.sh`.
+
+## With turns, four commits in flight and slice format 3
+
+At 44bf654f, 99 of 99 scenarios passed in one run, 36 side by side, with 0.1% of steal time. 10,000 simulator seeds from 11,400,000 passed, with a worst delay of 27.2 s.
+Single scenarios had failed on overloaded cores before: see [commits](commits-in-flight.md) and [lossy links](bugs/node-on-a-lossy-link.md).
+
+An independent reading of the changes to the simulator and the fault test found no assertion or limit loosened. It noted that scheduling has changed, so pinned seeds may no longer reach
+their bugs, and that the guard in `marks.rs` is easier to meet with 48 seeds than with 12. `planted-bugs.sh` has not been run since its files moved.

@@ -70,3 +70,7 @@ and the runs above differ too much in load to show that the patience helps. It w
 
 `crosstap-sim large 200 1000` passes with these changes. Shards were without an owner for 1.65 s, and the worst record took 19.5 s. In the dev profile
 it takes 13 minutes of processor and 2.2 GB, so CI does not run it.
+
+## On a quiet machine
+
+At 44bf654f, once each: with 63 nodes and 140 taps, all shards had committed past the leader's death after 2.0 s, and the cluster took 5.2 cores. With 200 nodes and 20 taps it was 2.1 s and 6.2 cores.

@@ -17,7 +17,9 @@ Worst first.
 | A live tap's clock error that is longer than `idle-timeout` marks nothing. Nor does one that begins and ends while taps in series never pause | [clocks](connections-that-contradict-clocks.md) |
 | Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
 | A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
-| When memory is short, a failover can take 4.2 to 4.7 s on a busy machine, where 4 s are promised. `resume-after-eviction` and `evict-and-kill` then fail. 0.6.0 is at the limit too | [fault test](fault-test-results.md#for-070) |
+| When memory is short, a failover takes over 4 s on an overloaded machine. `evict-and-kill` then fails | [commits](commits-in-flight.md) |
+| A running download can miss a rise of the RTT on its server's side, and a short gap takes asymmetry's lower bound to 0% | [trial](operator-trial.md) |
+| Whether the 2 s before a live pipe's first start count as its gap is a race | [gaps](bugs/feed-gap-too-small.md) |
 | With 120 or 200 nodes on a machine that is short of processor, the leader can change again and again after a leader's death | [many nodes](idle-links-and-many-nodes.md) |
 | In the simulator, a site cut of 20 s makes records up to 7 s late on links with twice the usual traffic's room. With links a fifth too narrow, records become partial in 2 seeds of 5 | [turns](turns.md) |
 | A leader on a lossy link can propose to fence a sound node: `half-lossy-leader` failed 1 run of 5 | [lossy links](bugs/node-on-a-lossy-link.md) |

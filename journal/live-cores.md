@@ -65,3 +65,8 @@ The sealing thread alone gave 9.1 on two cores for 6.1 on one.
 - **A tap with named tunnels and plain UDP** parses stretches with such UDP again, since the tunnels' darkness needs those frames.
 
 The next step would be to hash a SYN's key in the helpers: opening directions is the largest part of the feed's thread in a flood.
+
+## On an idle machine
+
+[The manual](../docs/performance.md#a-live-tap) has three runs at c5272db7. Four cores took 4.8, 2.9 and 2.3 times what one took on the veth pair, and 1.8 to 2.0 times behind it.
+The slowest run on one core lost 3,112 frames, in batches that were marked. Lone SYNs on one core did not end within the 15 s allowed.
