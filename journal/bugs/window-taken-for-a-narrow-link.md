@@ -38,3 +38,8 @@ Only the kernel's figures for the connection might tell them apart, and those we
 A third, for the narrow link that is excused, was expected to fail.
 
 **Since then** [turns](../turns.md) have replaced windows and these tests, and that link is blamed. So would a node be that only reads its sockets more slowly than the traffic comes, while its analysis keeps up.
+
+## Open: a long link with small turns
+
+Each turn's round trip is the cluster's time. With 300 ms and turns of 16 slices, a tap shows 31 s of lag while its node is 47 s behind. The narrow link alone would make 42 s.
+Credit got this case right. Its check was loosened when turns came; a review found that, and it is back as an expected failure.

@@ -63,7 +63,9 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
 #[test]
 fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_the_taps_gap() {
     const BATCH_US: u64 = 250_000;
-    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    /// A pipe's feed begins up to this long before its agent.
+    const LEAD_US: u64 = 2_000_000 + BATCH_US;
+    let (mut rig, began_us) = (Rig::start(1, &["a"], IDLE_TIMEOUT), wall_us() - LEAD_US);
     let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
     rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
@@ -91,7 +93,7 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
         std::collections::BTreeSet::from_iter(steps.filter(|&us| us < status.committed_us)).len() as u64
             * BATCH_US
     };
-    assert!(gap_us >= 20 * BATCH_US, "{gap_us}");
+    assert!((20 * BATCH_US..wall_us() - began_us).contains(&gap_us), "{gap_us}");
     // The history is written a moment late.
     wait_until(&format!("a history that explains a gap of {gap_us} us"), || gap_us <= missing_us());
 }

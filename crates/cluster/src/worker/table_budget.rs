@@ -92,6 +92,7 @@ mod tests {
     fn a_shard_borrows_what_is_left_up_to_a_second_share() {
         let sizes: [&[usize]; 4] = [&[90], &[90, 0, 0, 0], &[90, 80, 80, 10], &[90, 90, 90, 90]];
         assert_eq!(sizes.map(|sizes| budget_of(sizes).of(ShardId(0))), [100, 190, 130, 100]);
+        assert_eq!(budget_of(&[150, 0, 0, 0]).of(ShardId(0)), 200);
     }
 
     #[test]

@@ -185,6 +185,16 @@ fn a_narrow_link_shows_as_lag_whatever_the_size_of_its_turns() {
         Minute { turn_slices, slice_ms, one_way_ms, ..CALM }.lags_s()
     });
     assert!(lags_s.iter().all(|&(tap_s, node_s)| tap_s + 3 >= node_s && node_s > 10), "{lags_s:?}");
+    let [.., (tap_s, node_s)] = lags_s;
+    assert!(tap_s > 20 && node_s > 20, "small turns excuse the narrow link: {lags_s:?}");
+}
+
+#[test]
+#[should_panic(expected = "part of the lag is excused")]
+fn a_long_and_narrow_link_shows_all_its_lag() {
+    let (tap_s, node_s) = Minute { turn_slices: 16, slice_ms: 50, one_way_ms: 150, ..CALM }.lags_s();
+    assert!(node_s > 10);
+    assert!(tap_s + 3 >= node_s, "part of the lag is excused");
 }
 
 #[test]
