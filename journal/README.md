@@ -9,7 +9,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | Entry | Holds |
 |---|---|
 | [Every known bug](known-bugs.md) | Those that are open, and a file for each that was fixed |
-| The check of the promises, on [0.7.0](promise-check-of-0.7.0.md), [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
+| The check of the promises, on [turns and commits in flight](promise-check-of-turns-and-commits.md), [0.7.0](promise-check-of-0.7.0.md), [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
 | [Upgrades](upgrade-check.md), [load](load-on-one-machine.md) | Killing and upgrading the released versions; killing a node in a burst |
 | [Review of the speed work](review-of-speed-work.md) | Why folding was removed. The entries on folding and stretches below are history |
 | Second looks at the [tracker](second-look-tracker.md), [agent](second-look-agent.md), [copies](second-look-copies.md), [controller](second-look-control.md), and [sink and inputs](second-look-sink-and-inputs.md) | Independent attempts to break each fix |
