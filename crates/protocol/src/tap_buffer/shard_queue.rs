@@ -14,7 +14,6 @@ use crate::turn::{QUIET_PART_BYTES, SLICE_OVERHEAD_BYTES};
 pub(super) struct ShardQueue {
     /// Slices that wait for an ack, each with the start of its step, oldest first.
     pub held: VecDeque<(u64, Slice)>,
-    pub held_bytes: u64,
     pub gaps: Spans,
     /// See [`Gaps::unread`].
     pub unread: Spans,
@@ -41,7 +40,6 @@ pub(super) fn cost_bytes(slice: &Slice) -> u64 {
 
 impl ShardQueue {
     pub fn hold(&mut self, step_start_us: u64, slice: Slice) {
-        self.held_bytes += cost_bytes(&slice);
         self.held.push_back((step_start_us, slice));
     }
 
@@ -150,7 +148,6 @@ impl ShardQueue {
 
     fn remove(&mut self, index: usize, status: AckStatus) -> Option<Ack> {
         let (step_start_us, slice) = self.held.remove(index)?;
-        self.held_bytes -= cost_bytes(&slice);
         Some(Ack { step_start_us, slice, status, is_doubtful: false })
     }
 }
