@@ -5,10 +5,13 @@ use std::ops::ControlFlow;
 
 use crosstap_export::Labels;
 use crosstap_record::Record;
-use crosstap_report::text::{Format, RecordPrinter, Value, shown_values};
+use crosstap_report::text::{Format, RecordPrinter, Value};
 use crosstap_report::{Explanation, community_id};
 
 use crate::output;
+
+/// What a pipe holds.
+const PIPE_BYTES: usize = 1 << 16;
 
 #[derive(clap::Args)]
 pub struct Listing {
@@ -47,8 +50,12 @@ impl Listing {
     pub fn start(&self, Listed { is_joined, is_held }: Listed) -> io::Result<Rows<'_>> {
         let extra = [is_joined.then_some("pieces"), self.community_id.then_some("community_id")];
         let extra: Vec<_> = extra.into_iter().flatten().collect();
-        let mut printer =
-            RecordPrinter::with_extra(BufWriter::new(io::stdout().lock()), self.format, &extra)?;
+        let mut printer = RecordPrinter::with_extra(
+            BufWriter::with_capacity(PIPE_BYTES, io::stdout().lock()),
+            self.format,
+            &extra,
+        )?;
+        printer.are_held = is_held;
         printer.fit(output::screen_width());
         Ok(Rows {
             listing: self,
@@ -75,9 +82,7 @@ impl Rows<'_> {
         let pieces = pieces.map(|pieces| Value::Number(pieces as i64));
         let id = self.listing.community_id.then(|| Value::Text(community_id(record.client, record.server)));
         self.outcome = match &mut self.printer {
-            Some(printer) => {
-                printer.print_values(shown_values(record, labels, self.is_held), pieces.into_iter().chain(id))
-            }
+            Some(printer) => printer.print_with_extra(record, labels, pieces.into_iter().chain(id)),
             None => writeln!(io::stdout(), "{}", Explanation::of(record, labels, self.is_held)),
         };
         self.printed += 1;

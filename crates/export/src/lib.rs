@@ -3,6 +3,7 @@
 //! Each worker thread pushes records into its own [`Exporter`] and cuts a [`Chunk`] at every commit.
 //! [`seal`] joins the chunks into files, and [`RecordFile`] decodes one again.
 
+mod address_text;
 mod batches;
 pub mod columns;
 mod encode;
@@ -16,6 +17,7 @@ mod problem;
 mod reader;
 pub mod summary;
 
+pub use address_text::AddressText;
 pub use exporter::{Chunk, ExportFile, Exporter, seal};
 pub use footer::Footer;
 pub use labels::Labels;

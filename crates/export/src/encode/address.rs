@@ -11,13 +11,14 @@ use fearless_simd::{Level, dispatch};
 
 use super::bits;
 use super::huffman::{BLOCK_CHARACTERS, Blocks, Code, Piece, Stream};
+use crate::address_text::{AddressText, MAPPED_PREFIX, elided_groups};
 
 static V4_CODE: Code = Code::new([b"", b".", b"12", b"03456789", b""]);
 static ANY_CODE: Code = Code::new([b"", b"", b":", b"0123456789a", b"bcdef."]);
 /// Fewer IPv4 addresses in a row than this do not pay for a change of code.
 const WORTH_A_CODE: usize = 64;
 const V4_BLOCK: usize = BLOCK_CHARACTERS / "255.255.255.255".len();
-const V6_BLOCK: usize = BLOCK_CHARACTERS / "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff".len();
+const V6_BLOCK: usize = BLOCK_CHARACTERS / AddressText::MAX_LENGTH;
 
 /// By value: an octet with its dot, and the last one without.
 type Octets = [[Piece; 256]; 2];
@@ -43,27 +44,9 @@ static PIECES: LazyLock<Pieces> = LazyLock::new(|| {
         high: each(&ANY_CODE, |byte| if byte == 0 { String::new() } else { format!("{byte:x}") }),
         low: [each(&ANY_CODE, |byte| format!("{byte:02x}:")), each(&ANY_CODE, |byte| format!("{byte:x}:"))],
         colon: ANY_CODE.piece(":"),
-        mapped: ANY_CODE.piece("::ffff:"),
+        mapped: ANY_CODE.piece(MAPPED_PREFIX),
     }
 });
-
-/// For each set of zero groups, where the run that `::` replaces starts and ends (RFC 5952, 4.2).
-static ELIDED: [(u8, u8); 256] = {
-    let mut table = [(8, 8); 256];
-    let mut zeros = 0;
-    while zeros < 256 {
-        let (mut start, mut longest) = (0, 1);
-        while start < 8 {
-            let length = (zeros as u8 >> start).trailing_ones() as u8;
-            if length > longest {
-                (table[zeros], longest) = ((start, start + length), length);
-            }
-            start += 1;
-        }
-        zeros += 1;
-    }
-    table
-};
 
 /// The compressed page of at least one address, and its size before compression.
 pub fn page(addresses: &[IpAddr]) -> (Vec<u8>, usize) {
@@ -174,8 +157,7 @@ fn prepend_v6(stream: &mut Stream, address: Ipv6Addr, skipped: usize, pieces: &P
         return characters + pieces.mapped.characters;
     }
     let groups = address.segments();
-    let zeros = groups.iter().rev().fold(0, |zeros, &group| zeros << 1 | usize::from(group == 0));
-    let (start, end) = ELIDED[zeros];
+    let (start, end) = elided_groups(&groups);
     // Each address has a copy of the loop that suits it, and a server's or a client's are mostly alike.
     match start == end {
         true => prepend_groups(stream, groups, skipped, pieces, |_, piece| piece),

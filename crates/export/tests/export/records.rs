@@ -1,7 +1,7 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
-use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, decode_records, seal};
+use crosstap_export::{AddressText, ExportFile, Exporter, Labels, PrefixGroups, decode_records, seal};
 use crosstap_record::Record;
 use crosstap_testkit::{PushWhole, RecordMaker, awkward_records};
 use parquet::file::reader::{FileReader, SerializedFileReader};
@@ -66,6 +66,9 @@ fn every_shape_of_address_reads_as_the_standard_library_writes_it() {
         }
     }
     addresses.extend([[0xff; 16].into(); 60].into_iter().chain([IpAddr::from([0xff; 4]); 2500]));
+    for &address in &addresses {
+        assert_eq!(AddressText::of(address).as_bytes(), address.to_string().as_bytes());
+    }
     let like = RecordMaker::new(1, 3).next().unwrap();
     for count in [1, 2, addresses.len()] {
         let at = |&address| Record { client: SocketAddr::new(address, 1), ..like.clone() };

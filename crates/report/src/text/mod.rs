@@ -1,8 +1,9 @@
 //! Records and reports as a table, JSON lines or CSV.
 
+mod line;
 mod records;
 mod rows;
 mod table;
 
-pub use records::{RecordPrinter, record_columns, record_values, shown_values};
+pub use records::{RecordPrinter, record_columns, record_values, shown_values, write_json};
 pub use rows::{Format, RowPrinter, Value};

@@ -4,36 +4,35 @@ use std::io::{self, Write};
 
 use crosstap_record::{Ending, Record};
 
+use super::line::Line;
 use super::{Format, RowPrinter, Value};
-use crosstap_export::columns::{COLUMNS, Cell, Visitor};
+use crosstap_export::columns::{COLUMNS, Cell, Visitor, Vocabulary};
 use crosstap_export::{Labels, columns};
 
-/// The columns that a table has room for.
-const TABLE_COLUMNS: [&str; 18] = [
-    "client_ip",
-    "client_port",
-    "server_ip",
-    "server_port",
-    "first_seen",
-    "handshake",
-    "ending",
-    "path",
-    "partial",
-    "partial_reasons",
-    "rtt_min_us",
-    "c2s_bytes",
-    "c2s_taps",
-    "c2s_retransmissions",
-    "s2c_bytes",
-    "s2c_taps",
-    "s2c_retransmissions",
-    "resumed_from",
-];
+/// The `ending` of a connection that a node still holds, and that would otherwise be `idle`.
+const OPEN: &str = "open";
+
+/// Whether a table has room for this column. A direction's is named without its `c2s_` or `s2c_`.
+#[inline(always)]
+fn is_in_table(name: &str) -> bool {
+    matches!(name, "client_ip" | "client_port" | "server_ip" | "server_port" | "first_seen" | "resumed_from")
+        || matches!(name, "handshake" | "ending" | "path" | "partial" | "partial_reasons" | "rtt_min_us")
+        || matches!(name, "bytes" | "taps" | "retransmissions")
+}
+
+/// Appends the record as the JSON object that [`Format::Jsonl`] prints, without the newline.
+pub fn write_json(out: &mut Vec<u8>, record: &Record, labels: &Labels) {
+    let no_ends = &mut Vec::new();
+    let mut line = Line::start(Format::Jsonl, out, no_ends);
+    columns::visit(record, &mut CellWriter { line: &mut line, labels, is_open: false });
+    line.finish();
+}
 
 /// Prints records: every column of the Parquet file as JSON lines or CSV, and the main ones as a table.
 pub struct RecordPrinter<W: Write> {
     rows: RowPrinter<W>,
-    shown: Vec<bool>,
+    /// Whether nodes still hold the connections. See [`shown_values`].
+    pub are_held: bool,
 }
 
 impl<W: Write> RecordPrinter<W> {
@@ -44,11 +43,12 @@ impl<W: Write> RecordPrinter<W> {
 
     /// With further columns after the record's own.
     pub fn with_extra(out: W, format: Format, extra: &[&str]) -> io::Result<RecordPrinter<W>> {
-        let is_shown = |name: &&str| format != Format::Table || TABLE_COLUMNS.contains(name);
+        let is_shown = |name: &&str| {
+            format != Format::Table || is_in_table(name.trim_start_matches("c2s_").trim_start_matches("s2c_"))
+        };
         let columns =
             record_columns().filter(is_shown).chain(extra.iter().copied()).map(String::from).collect();
-        let shown = record_columns().map(|name| is_shown(&name)).collect();
-        Ok(RecordPrinter { rows: RowPrinter::new(out, format, columns)?, shown })
+        Ok(RecordPrinter { rows: RowPrinter::new(out, format, columns)?, are_held: false })
     }
 
     /// Keeps a table within `width` characters, if there is such a limit.
@@ -66,23 +66,57 @@ impl<W: Write> RecordPrinter<W> {
         labels: &Labels,
         extra: impl IntoIterator<Item = Value>,
     ) -> io::Result<()> {
-        self.print_values(record_values(record, labels), extra)
-    }
-
-    /// `values` has one for each of [`record_columns`].
-    pub fn print_values(
-        &mut self,
-        values: Vec<Value>,
-        extra: impl IntoIterator<Item = Value>,
-    ) -> io::Result<()> {
-        let values = values.into_iter().zip(&self.shown);
-        let row: Vec<Value> =
-            values.filter_map(|(value, &shown)| shown.then_some(value)).chain(extra).collect();
-        self.rows.print(&row)
+        let is_open = self.are_held && record.ending == Ending::Idle;
+        let write = |line: &mut Line| write_record(line, record, labels, is_open);
+        self.rows.print_after(write, &Vec::from_iter(extra))
     }
 
     pub fn finish(self) -> io::Result<()> {
         self.rows.finish()
+    }
+}
+
+fn write_record(line: &mut Line, record: &Record, labels: &Labels, is_open: bool) {
+    line.with_constant_format(
+        #[inline(always)]
+        |line| columns::visit(record, &mut CellWriter { line, labels, is_open }),
+    );
+}
+
+struct CellWriter<'a, 'b> {
+    line: &'a mut Line<'b>,
+    labels: &'a Labels,
+    is_open: bool,
+}
+
+impl Visitor for CellWriter<'_, '_> {
+    #[inline(always)]
+    fn cell(&mut self, prefix: &str, name: &str, cell: Cell) {
+        let (line, labels) = (&mut *self.line, self.labels);
+        if line.format() == Format::Table && !is_in_table(name) {
+            return;
+        }
+        line.plain_name(prefix, name);
+        let tap_name = |&tap| labels.tap_name(tap);
+        match cell {
+            Cell::Address(address) => line.address(address),
+            Cell::Flag(Some(flag)) => line.flag(flag),
+            Cell::Number(Some(number)) => line.number(number),
+            Cell::Time(Some(time_us)) => line.time(time_us),
+            Cell::Word(Vocabulary::Ending, _) if self.is_open => line.plain_text(OPEN.as_bytes()),
+            Cell::Word(vocabulary, Some(word)) => line.plain_text(vocabulary.word(word, labels).as_bytes()),
+            Cell::Taps(taps @ ([] | [_])) => line.list(taps.iter().map(tap_name)),
+            Cell::Taps(taps) => {
+                line.list(labels.sorted_by_name(taps).into_iter().map(|tap| labels.tap_name(tap)))
+            }
+            Cell::TapPair(Some((first, second))) => {
+                line.list([first, second].map(|tap| labels.tap_name(tap)))
+            }
+            Cell::Reasons(reasons) if reasons.is_empty() => line.list([]),
+            Cell::Reasons(reasons) => line.list(reasons.iter().map(|reason| reason.as_str())),
+            Cell::Flag(None) | Cell::Number(None) | Cell::Time(None) => line.null(),
+            Cell::Word(_, None) | Cell::TapPair(None) => line.null(),
+        }
     }
 }
 
@@ -103,7 +137,7 @@ pub fn shown_values(record: &Record, labels: &Labels, is_held: bool) -> Vec<Valu
     let mut values = record_values(record, labels);
     if is_held && record.ending == Ending::Idle {
         let ending = record_columns().position(|name| name == "ending").expect("it is a column");
-        values[ending] = Value::Text("open".into());
+        values[ending] = Value::Text(OPEN.into());
     }
     values
 }

@@ -1,12 +1,10 @@
 //! Aligns rows in columns, and folds a table that is too wide for its screen.
 
-use std::fmt::Write as _;
 use std::io::{self, Write};
+use std::ops::Range;
 
-use super::Value;
+use super::line::CellEnd;
 
-/// A table takes its columns' widths from this many rows, and streams the rest.
-const ROWS_MEASURED: usize = 1000;
 /// A table in several parts shows this many rows of each at a time, so that a row's parts stay close.
 const ROWS_PER_PAGE: usize = 20;
 const GAP: usize = 2;
@@ -18,10 +16,9 @@ pub struct Screen {
     pub keys: usize,
 }
 
-pub struct TablePrinter<W> {
+#[derive(Default)]
+pub struct TablePrinter {
     pub screen: Option<Screen>,
-    out: W,
-    held: Vec<Vec<Value>>,
     /// The columns of each part. Empty until the first rows are out.
     parts: Vec<Vec<Column>>,
 }
@@ -35,61 +32,78 @@ struct Column {
     numeric: bool,
 }
 
-impl<W: Write> TablePrinter<W> {
-    pub fn new(out: W) -> TablePrinter<W> {
-        TablePrinter { screen: None, out, held: Vec::new(), parts: Vec::new() }
+/// The cells of some rows, end to end.
+struct Rows<'a> {
+    text: &'a str,
+    /// If so, a cell has as many characters as bytes.
+    is_ascii: bool,
+    ends: &'a [CellEnd],
+    columns: usize,
+}
+
+impl Rows<'_> {
+    fn all(&self) -> Range<usize> {
+        0..self.ends.len() / self.columns
     }
 
-    pub fn push(&mut self, names: &[String], row: &[Value]) -> io::Result<()> {
-        self.held.push(row.to_vec());
-        if self.held.len() == ROWS_MEASURED { self.release(names) } else { Ok(()) }
+    /// With its number of characters.
+    #[inline]
+    fn cell(&self, row: usize, column: usize) -> (&str, usize) {
+        let index = row * self.columns + column;
+        let start = index.checked_sub(1).map_or(0, |before| self.ends[before].at);
+        let cell = &self.text[start..self.ends[index].at];
+        (cell, if self.is_ascii { cell.len() } else { cell.chars().count() })
     }
 
-    pub fn finish(&mut self, names: &[String]) -> io::Result<()> {
-        self.release(names).and_then(|()| self.out.flush())
+    fn has_numbers(&self, column: usize) -> bool {
+        self.all().any(|row| self.ends[row * self.columns + column].is_numeric)
     }
+}
 
-    fn release(&mut self, names: &[String]) -> io::Result<()> {
-        let held = std::mem::take(&mut self.held);
-        let rows: Vec<Vec<String>> =
-            held.iter().map(|row| row.iter().map(Value::for_table).collect()).collect();
+impl TablePrinter {
+    /// Prints the rows whose cells are in `text`. The first call settles the columns' widths.
+    pub fn print(
+        &mut self,
+        out: &mut impl Write,
+        names: &[String],
+        text: &[u8],
+        ends: &[CellEnd],
+    ) -> io::Result<()> {
+        let text = str::from_utf8(text).expect("cells are text");
+        let rows = Rows { text, is_ascii: text.is_ascii(), ends, columns: names.len() };
+        let (mut lines, count) = (Vec::with_capacity(2 * text.len()), rows.all().len());
         let mut is_first = self.parts.is_empty();
         if is_first {
-            self.parts = lay_out(names, &held, &rows, self.screen);
+            self.parts = lay_out(names, &rows, self.screen);
         }
-        if self.parts.len() == 1 || rows.is_empty() {
+        if self.parts.len() == 1 || count == 0 {
             if is_first {
-                write_heading(&mut self.out, &self.parts[0])?;
+                write_heading(&mut lines, &self.parts[0]);
             }
-            return write_rows(&mut self.out, &self.parts[0], &rows);
+            write_rows(&mut lines, &self.parts[0], &rows, rows.all());
+            return out.write_all(&lines);
         }
-        for page in rows.chunks(ROWS_PER_PAGE) {
+        for first in rows.all().step_by(ROWS_PER_PAGE) {
             for part in &self.parts {
                 if !std::mem::take(&mut is_first) {
-                    writeln!(self.out)?;
+                    lines.push(b'\n');
                 }
-                write_heading(&mut self.out, part)?;
-                write_rows(&mut self.out, part, page)?;
+                write_heading(&mut lines, part);
+                write_rows(&mut lines, part, &rows, first..count.min(first + ROWS_PER_PAGE));
             }
         }
-        Ok(())
+        out.write_all(&lines)
     }
 }
 
 /// One line of headings if that fits, else headings broken at their underscores, in as many parts as it takes.
-fn lay_out(
-    names: &[String],
-    values: &[Vec<Value>],
-    rows: &[Vec<String>],
-    screen: Option<Screen>,
-) -> Vec<Vec<Column>> {
+fn lay_out(names: &[String], rows: &Rows, screen: Option<Screen>) -> Vec<Vec<Column>> {
     let columns = |stacked: bool| -> Vec<Column> {
         let column = |(index, name): (usize, &String)| {
             let words: Vec<_> = if stacked { name.split_inclusive('_').collect() } else { vec![name] };
-            let cells = rows.iter().map(|row| row[index].chars().count());
+            let cells = rows.all().map(|row| rows.cell(row, index).1);
             let width = cells.chain(words.iter().map(|word| word.len())).max().unwrap_or(0);
-            let numeric = values.iter().any(|row| matches!(row[index], Value::Number(_) | Value::Decimal(_)));
-            Column { index, heading: wrap(&words, width), width, numeric }
+            Column { index, heading: wrap(&words, width), width, numeric: rows.has_numbers(index) }
         };
         names.iter().enumerate().map(column).collect()
     };
@@ -123,27 +137,32 @@ fn wrap(words: &[&str], width: usize) -> Vec<String> {
     lines
 }
 
-fn write_heading(out: &mut impl Write, columns: &[Column]) -> io::Result<()> {
+fn write_heading(out: &mut Vec<u8>, columns: &[Column]) {
     let height = columns.iter().map(|column| column.heading.len()).max().unwrap_or(0);
-    (0..height).rev().try_for_each(|from_bottom| {
-        write_line(out, columns, |column| column.heading.iter().nth_back(from_bottom).map_or("", |line| line))
-    })
-}
-
-fn write_rows(out: &mut impl Write, columns: &[Column], rows: &[Vec<String>]) -> io::Result<()> {
-    rows.iter().try_for_each(|row| write_line(out, columns, |column| &row[column.index]))
-}
-
-fn write_line<'a>(
-    out: &mut impl Write,
-    columns: &'a [Column],
-    cell: impl Fn(&'a Column) -> &'a str,
-) -> io::Result<()> {
-    let mut line = String::new();
-    for column in columns {
-        let (cell, width) = (cell(column), column.width);
-        _ = if column.numeric { write!(line, "{cell:>width$}") } else { write!(line, "{cell:<width$}") };
-        line.extend([' '; GAP]);
+    for from_bottom in (0..height).rev() {
+        write_line(out, columns, |column| {
+            column.heading.iter().nth_back(from_bottom).map_or(("", 0), |line| (line, line.chars().count()))
+        });
     }
-    writeln!(out, "{}", line.trim_end())
+}
+
+fn write_rows(out: &mut Vec<u8>, columns: &[Column], rows: &Rows, which: Range<usize>) {
+    which.for_each(|row| write_line(out, columns, |column| rows.cell(row, column.index)));
+}
+
+fn write_line<'a>(out: &mut Vec<u8>, columns: &'a [Column], cell: impl Fn(&'a Column) -> (&'a str, usize)) {
+    let start = out.len();
+    let (mut at, usual_bytes) = (start, span(columns));
+    for column in columns {
+        let (cell, characters) = cell(column);
+        let padding = column.width.saturating_sub(characters);
+        // Spaces are laid for a whole line at a time, and the cells are copied over them.
+        if out.len() < at + padding + cell.len() {
+            out.resize(at + cell.len() + usual_bytes, b' ');
+        }
+        out[if column.numeric { at + padding } else { at }..][..cell.len()].copy_from_slice(cell.as_bytes());
+        at += padding + cell.len() + GAP;
+    }
+    out.truncate(start + out[start..].trim_ascii_end().len());
+    out.push(b'\n');
 }

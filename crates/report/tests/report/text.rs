@@ -1,10 +1,11 @@
 //! Printed records agree with the Parquet file.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
-use crosstap_report::text::{Format, RecordPrinter};
-use crosstap_testkit::{DuckDb, PushWhole, awkward_records};
+use crosstap_report::text::{Format, RecordPrinter, record_columns, record_values, write_json};
+use crosstap_testkit::{DuckDb, PushWhole, RecordMaker, awkward_records};
 
 #[test]
 fn duckdb_reads_the_same_values_as_the_text_output_shows() {
@@ -38,4 +39,36 @@ fn duckdb_reads_the_same_values_as_the_text_output_shows() {
         rows,
         [serde_json::json!({"stored": records.len(), "different": 0, "unsorted": 0, "time": time})]
     );
+}
+
+#[test]
+fn any_name_of_a_tap_stays_text_in_every_format() {
+    let names = ["dc1-tap1", "a,b", "say \"x\"\\", "two\nlines", "=1+1", "-1", " @x", "Zürich\u{1b}[0m"];
+    let labels = Labels::new(names.map(|name| (name.into(), "site".into())).into(), PrefixGroups::default());
+    let mut record = RecordMaker::new(1, 3).next().unwrap();
+    for (tap, name) in (0..).zip(names) {
+        record.c2s.taps = [tap].into_iter().collect();
+        let [json, csv, table] = [Format::Jsonl, Format::Csv, Format::Table].map(|format| {
+            let mut text = Vec::new();
+            let mut printer = RecordPrinter::new(&mut text, format).unwrap();
+            printer.print(&record, &labels).and_then(|()| printer.finish()).unwrap();
+            String::from_utf8(text).unwrap()
+        });
+        let values = record_values(&record, &labels).into_iter().map(|value| serde_json::json!(value));
+        let expected: serde_json::Value = record_columns().zip(values).collect();
+        assert_eq!(serde_json::from_str::<serde_json::Value>(&json).unwrap(), expected);
+        let mut alone = Vec::new();
+        write_json(&mut alone, &record, &labels);
+        assert_eq!(alone, json.trim_end().as_bytes());
+
+        let row: HashMap<String, String> =
+            csv::Reader::from_reader(csv.as_bytes()).deserialize().next().unwrap().unwrap();
+        let guard = if ["=1+1", "-1", " @x"].contains(&name) { "'" } else { "" };
+        assert_eq!(row["c2s_taps"], format!("{guard}{name}"));
+
+        let [heading, row] = table.lines().collect::<Vec<_>>()[..] else { panic!("{table}") };
+        let cell: String = row.chars().skip(heading.find("c2s_taps").unwrap()).collect();
+        assert!(cell.starts_with(&name.replace(char::is_control, "\u{fffd}")), "{table}");
+        assert_eq!(row.chars().count(), heading.find("resumed_from").unwrap() + 1, "{table}");
+    }
 }

@@ -1,0 +1,133 @@
+//! An address as the text that `Display` gives, made from tables at a tenth of its cost.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+/// What precedes an IPv4 address that is mapped into IPv6.
+pub(crate) const MAPPED_PREFIX: &str = "::ffff:";
+
+/// For each set of zero groups, where the run that `::` replaces starts and ends (RFC 5952, 4.2).
+static ELIDED: [(u8, u8); 256] = {
+    let mut table = [(8, 8); 256];
+    let mut zeros = 0;
+    while zeros < 256 {
+        let (mut start, mut longest) = (0, 1);
+        while start < 8 {
+            let length = (zeros as u8 >> start).trailing_ones() as u8;
+            if length > longest {
+                (table[zeros], longest) = ((start, start + length), length);
+            }
+            start += 1;
+        }
+        zeros += 1;
+    }
+    table
+};
+
+/// By value: an octet with its dot, and their length.
+static OCTETS: [([u8; 4], u8); 256] = {
+    let mut table = [([0; 4], 0); 256];
+    let mut value = 0;
+    while value < 256 {
+        let octet = value as u8;
+        let [a, b, c] = [b'0' + octet / 100, b'0' + octet / 10 % 10, b'0' + octet % 10];
+        table[value] = match octet {
+            ..10 => ([c, b'.', 0, 0], 2),
+            10..100 => ([b, c, b'.', 0], 3),
+            _ => ([a, b, c, b'.'], 4),
+        };
+        value += 1;
+    }
+    table
+};
+
+/// By value: a byte's two hexadecimal digits, the first in the low half.
+static HEX_PAIRS: [u16; 256] = {
+    let (mut table, digits) = ([0; 256], b"0123456789abcdef");
+    let mut value = 0;
+    while value < 256 {
+        table[value] = u16::from_le_bytes([digits[value / 16], digits[value % 16]]);
+        value += 1;
+    }
+    table
+};
+
+/// Where the groups that `::` replaces start and end. Both are 8 if it replaces none.
+#[inline(always)]
+pub(crate) fn elided_groups(groups: &[u16; 8]) -> (u8, u8) {
+    ELIDED[groups.iter().rev().fold(0, |zeros, &group| zeros << 1 | usize::from(group == 0))]
+}
+
+#[derive(Clone, Copy)]
+pub struct AddressText {
+    /// Has room to spare, since each part is written with a copy of fixed size.
+    bytes: [u8; 47],
+    length: u8,
+}
+
+impl AddressText {
+    pub(crate) const EMPTY: AddressText = AddressText { bytes: [0; _], length: 0 };
+    pub(crate) const MAX_LENGTH: usize = "ffff:ffff:ffff:ffff:ffff:ffff:ffff:ffff".len();
+
+    pub fn of(address: IpAddr) -> AddressText {
+        let mut text = AddressText::EMPTY;
+        text.set(address);
+        text
+    }
+
+    #[inline(always)]
+    pub(crate) fn set(&mut self, address: IpAddr) {
+        self.length = match address {
+            IpAddr::V4(address) => self.put_v4(0, address),
+            IpAddr::V6(address) => self.put_v6(address),
+        } as u8;
+    }
+
+    #[inline(always)]
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes[..self.length.into()]
+    }
+
+    /// Returns where the text ends, as the others below do.
+    #[inline(always)]
+    fn put_v4(&mut self, mut at: usize, address: Ipv4Addr) -> usize {
+        for octet in address.octets() {
+            let (text, length) = OCTETS[usize::from(octet)];
+            self.put(at, &text);
+            at += usize::from(length);
+        }
+        at - ".".len()
+    }
+
+    #[inline(always)]
+    fn put_v6(&mut self, address: Ipv6Addr) -> usize {
+        if let Some(mapped) = address.to_ipv4_mapped() {
+            let at = self.put(0, MAPPED_PREFIX.as_bytes());
+            return self.put_v4(at, mapped);
+        }
+        let groups = address.segments();
+        let (start, end) = elided_groups(&groups);
+        if start == end {
+            return self.put_groups(0, &groups);
+        }
+        let at = self.put_groups(0, &groups[..start.into()]);
+        let at = self.put(at, b"::");
+        self.put_groups(at, &groups[end.into()..])
+    }
+
+    #[inline(always)]
+    fn put_groups(&mut self, mut at: usize, groups: &[u16]) -> usize {
+        for group in groups {
+            let [high, low] = group.to_be_bytes().map(|byte| u64::from(HEX_PAIRS[usize::from(byte)]));
+            let leading_zeros = (group | 1).leading_zeros() as usize / 4;
+            self.put(at, &((high | low << 16 | u64::from(b':') << 32) >> (8 * leading_zeros)).to_le_bytes());
+            at += "ffff:".len() - leading_zeros;
+        }
+        at - usize::from(!groups.is_empty())
+    }
+
+    #[inline(always)]
+    fn put(&mut self, at: usize, text: &[u8]) -> usize {
+        self.bytes[at..at + text.len()].copy_from_slice(text);
+        at + text.len()
+    }
+}
