@@ -80,6 +80,8 @@ impl Vocabulary {
 pub struct Column {
     pub name: String,
     pub kind: Kind,
+    /// Whether a record can lack this value.
+    pub is_nullable: bool,
 }
 
 pub const COLUMN_COUNT: usize = 65;
@@ -99,7 +101,15 @@ pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
                 Cell::Taps(_) | Cell::TapPair(_) => Kind::List(Vocabulary::Tap),
                 Cell::Reasons(_) => Kind::List(Vocabulary::Reason),
             };
-            self.0.push(Column { name: format!("{prefix}{name}"), kind });
+            let is_nullable = matches!(
+                cell,
+                Cell::Flag(None)
+                    | Cell::Number(None)
+                    | Cell::Time(None)
+                    | Cell::Word(_, None)
+                    | Cell::TapPair(None)
+            );
+            self.0.push(Column { name: format!("{prefix}{name}"), kind, is_nullable });
         }
     }
     let mut columns = Collect(Vec::new());

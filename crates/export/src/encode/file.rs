@@ -17,7 +17,7 @@ use crate::footer;
 pub const IN_MEMORY: &str = "writing well-formed pages to memory cannot fail";
 
 pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
-    let field = |Column { name, kind }: &Column| match kind {
+    let field = |Column { name, kind, .. }: &Column| match kind {
         Kind::Address | Kind::Word(_) => format!("optional binary {name} (STRING);"),
         Kind::Flag => format!("optional boolean {name};"),
         Kind::Number => format!("optional int64 {name};"),

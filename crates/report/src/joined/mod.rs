@@ -7,23 +7,21 @@
 mod combine;
 mod held;
 mod open;
-mod version_1;
+pub(crate) mod version_1;
 
 use std::ops::ControlFlow;
-use std::pin::pin;
 use std::time::Duration;
 
 use combine::combine;
 use crosstap_export::columns::Vocabulary;
 use crosstap_export::{FormatError, Labels, Problem};
 use crosstap_record::Record;
-use crosstap_sink::{Order, Sink, SinkError, Source, audit};
+use crosstap_sink::SinkError;
 use futures::TryStreamExt;
 use held::{Held, Piece};
 pub use open::OpenPieces;
 
-use crate::lookup::search_files;
-use crate::{RecordFilter, ReportError, TimeRange};
+use crate::{RecordFilter, RecordStore, ReportError, TimeRange};
 
 /// What a search for whole connections may use.
 #[derive(Clone, Copy, Debug)]
@@ -51,7 +49,7 @@ pub struct Joined<'a> {
 /// retransmission need hold for only one piece, and the other filters judge the joined row. With `active`, the piece
 /// that was open in the range must have the retransmission. Returns why the answer may not be whole.
 pub async fn find_connections(
-    sink: &Sink,
+    store: &dyn RecordStore,
     filter: RecordFilter,
     limits: JoinLimits,
     each: impl FnMut(Joined) -> ControlFlow<()>,
@@ -60,9 +58,9 @@ pub async fn find_connections(
     let margin_us = u64::try_from(limits.margin.as_micros()).unwrap_or(u64::MAX);
     let last_seen = filter.last_seen(margin_us);
     let mut reader = Reader {
-        sink,
+        store,
         filter: RecordFilter { time: last_seen, ..filter.clone() },
-        version_1_reach_us: version_1::reach_us(sink).await?,
+        version_1_reach_us: store.version_1_reach_us().await?,
         read: last_seen,
         problems: Vec::new(),
     };
@@ -76,7 +74,7 @@ pub async fn find_connections(
         }
         next_digest = held.share.end().checked_add(1);
     }
-    reader.problems.extend(audit(sink, reader.read.minutes(), Source::Records).await?);
+    reader.problems.extend(store.missing(reader.read).await?);
     Ok(reader.problems)
 }
 
@@ -123,7 +121,7 @@ impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
 }
 
 struct Reader<'a> {
-    sink: &'a Sink,
+    store: &'a dyn RecordStore,
     /// Its range is of `last_seen`.
     filter: RecordFilter,
     version_1_reach_us: u64,
@@ -216,16 +214,18 @@ impl Reader<'_> {
         }
         self.read.from_us = self.read.from_us.min(time.from_us);
         self.read.to_us = self.read.to_us.zip(time.to_us).map(|(read_us, to_us)| read_us.max(to_us));
-        let RecordFilter { addresses, port, .. } = self.filter.clone();
-        let filter = RecordFilter { addresses, port, time, ..RecordFilter::default() };
-        let mut search = pin!(search_files(self.sink, filter, Order::OldestFirst));
+        let RecordFilter { addresses, endpoints, port, .. } = self.filter.clone();
+        let filter = RecordFilter { addresses, endpoints, port, time, ..RecordFilter::default() };
+        let mut search = self.store.search(filter);
         while let Some(found) = search.try_next().await? {
             self.problems.extend(found.problems);
             let names = (0..found.labels.tap_count()).map(|tap| found.labels.tap_name(tap as _));
             let tap_ids: Option<Vec<_>> =
                 names.map(|name| Vocabulary::Tap.number(name, &mut held.labels)).collect();
-            let tap_ids = tap_ids
-                .ok_or_else(|| self.sink.unreadable("", FormatError::damaged("it names too many taps")))?;
+            let tap_ids = tap_ids.ok_or_else(|| SinkError::Unreadable {
+                location: self.store.address().to_owned(),
+                cause: FormatError::damaged("it names too many taps"),
+            })?;
             for record in found.records {
                 let piece = Piece::new(record, found.is_version_1, self.version_1_reach_us);
                 if held.share.contains(&piece.digest) {

@@ -85,8 +85,13 @@ async fn hold_earlier(
         .iter()
         .map(|record| ((endpoints(record), record.resumed_from_us), record.first_seen_us))
         .collect();
-    let mut reader =
-        Reader { sink, filter: filter.clone(), version_1_reach_us: 0, read: time, problems: Vec::new() };
+    let mut reader = Reader {
+        store: sink,
+        filter: filter.clone(),
+        version_1_reach_us: 0,
+        read: time,
+        problems: Vec::new(),
+    };
     let mut count = 0;
     let choose = |piece: &Piece, _: &Held, _: &Labels| {
         // The sink may have the open piece too, if it was exported early or has closed meanwhile.

@@ -1,0 +1,44 @@
+//! The places in which records can be looked up.
+
+use crosstap_export::Problem;
+use crosstap_sink::{Order, Sink, SinkError, Source, audit};
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt};
+
+use crate::joined::version_1;
+use crate::lookup::search_files;
+use crate::{Found, RecordFilter, TimeRange};
+
+/// A sink, or a database that one was shipped to.
+pub trait RecordStore: Sync {
+    /// The records that pass `filter`, in any order.
+    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<Found, SinkError>>;
+
+    /// Why records that were last seen in `time` may be missing.
+    fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>>;
+
+    /// Until when a record can continue one of format version 1.
+    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<u64, SinkError>>;
+
+    /// Where it is, as users know it.
+    fn address(&self) -> &str;
+}
+
+impl RecordStore for Sink {
+    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<Found, SinkError>> {
+        search_files(self, filter, Order::OldestFirst).boxed()
+    }
+
+    fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {
+        audit(self, time.minutes(), Source::Records).boxed()
+    }
+
+    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<u64, SinkError>> {
+        version_1::reach_us(self).boxed()
+    }
+
+    fn address(&self) -> &str {
+        Sink::address(self)
+    }
+}
