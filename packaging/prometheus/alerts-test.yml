@@ -31,6 +31,32 @@ tests:
       - alertname: CrosstapNodeNotReady
         eval_time: 5m
 
+  - name: certificates that expire together are one alert, which lasts through an election and ends with their renewal
+    interval: 1m
+    input_series:
+      - series: 'crosstap_cluster_certificate_left_seconds{job="crosstap", instance="a", party="admin"}'
+        values: 5184000 5183940 stale 600000 63000000x9
+      - series: 'crosstap_cluster_certificate_left_seconds{job="crosstap", instance="a", party="tap-a"}'
+        values: 5184000 5183940 stale 600000 63000000x9
+    alert_rule_test:
+      - alertname: CrosstapCertificateExpiring
+        eval_time: 30s
+      - alertname: CrosstapCertificateExpiring
+        eval_time: 2m30s
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: warning}
+            exp_annotations: {summary: A certificate expires within 60 days. crosstap status says which to renew.}
+      - alertname: CrosstapCertificateNearlyExpired
+        eval_time: 2m30s
+      - alertname: CrosstapCertificateNearlyExpired
+        eval_time: 3m30s
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations:
+              summary: A certificate has under 7 days left, and then opens no link. crosstap status says which to renew.
+      - alertname: CrosstapCertificateExpiring
+        eval_time: 10m
+
   - name: no node can be scraped
     interval: 15s
     input_series:

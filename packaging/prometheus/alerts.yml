@@ -135,6 +135,18 @@ groups:
         annotations:
           summary: The spool of tap {{ $labels.tap }} cannot keep the packets that are not counted.
 
+      - alert: CrosstapCertificateExpiring
+        expr: min by (job) (min_over_time(crosstap_cluster_certificate_left_seconds[5m])) < 60 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: A certificate expires within 60 days. crosstap status says which to renew.
+
+      - alert: CrosstapCertificateNearlyExpired
+        expr: min by (job) (min_over_time(crosstap_cluster_certificate_left_seconds[5m])) < 7 * 86400
+        labels: {severity: critical}
+        annotations:
+          summary: A certificate has under 7 days left, and then opens no link. crosstap status says which to renew.
+
       - alert: CrosstapTapLagging
         expr: >
           max by (job, tap) (crosstap_tap_lag_seconds) > 5

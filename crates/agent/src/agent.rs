@@ -78,8 +78,13 @@ impl Agent {
             step_us: slicing.step_us,
             span: source.span(),
         };
+        let tls = Tls::open(config, &credentials.identity)?;
         if hello.live && options.spool_bytes > 0 {
             spool::prepare(&options.spool_dir)?;
+            // The nodes tell it again, so a damaged file must not stop the capture.
+            if let Err(error) = tls.keep_revocations_in(options.spool_dir.join(format!(".{name}.revoked"))) {
+                tracing::warn!(tap = name, "{error:#}");
+            }
         }
         let nodes = config
             .nodes
@@ -92,7 +97,7 @@ impl Agent {
             shared,
             source,
             slicing,
-            client: Client::new(Tls::new(&credentials)?, Service::Feed),
+            client: Client::new(tls, Service::Feed),
             options: options.clone(),
         })
     }

@@ -62,7 +62,7 @@ pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow:
 pub fn introduce(config: &Config, tap: &TapEntry) -> anyhow::Result<TapSpec> {
     let identity = Identity::Tap(tap.name.clone());
     if !config.credentials_path(&identity).exists() {
-        crosstap_config::issue(&config.dir, &identity)?;
+        crosstap_config::issue(&config.dir, &identity, crosstap_config::DEFAULT_VALIDITY)?;
     }
     Ok(TapSpec { name: tap.name.clone(), site: tap.site.clone() })
 }

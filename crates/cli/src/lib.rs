@@ -4,6 +4,7 @@
 
 mod agents;
 mod arguments;
+mod certificates;
 mod commands;
 mod counters;
 mod declare_taps;
@@ -44,7 +45,7 @@ enum Command {
     Demo(Box<demo::Args>),
     /// Start a local cluster and keep it running
     Up(up::Args),
-    /// Create a cluster's configuration and credentials
+    /// Create a cluster's configuration and credentials, or renew credentials
     Init(init::Args),
     /// Check a configuration file
     Check(check::Args),
@@ -60,7 +61,7 @@ enum Command {
     Verify(verify::Args),
     /// Show nodes, shards, and each tap's lag and counters
     Status(status::Args),
-    /// Add, drain or retire nodes and taps
+    /// Add, drain or retire nodes and taps, or revoke certificates
     Admin(admin::Args),
     /// Look up exported records
     Records(records::Args),

@@ -1,6 +1,8 @@
 //! Certificates, keys and the PEM files that hold them.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::{Duration, SystemTime};
 
 use pem::{EncodeConfig, LineEnding, Pem};
 use rcgen::{
@@ -8,15 +10,23 @@ use rcgen::{
     KeyUsagePurpose, SanType,
 };
 
+use crate::certificate::generation_uri;
 use crate::{ConfigError, Identity, NODE_SERVER_NAME};
 
-const CERTIFICATE: &str = "CERTIFICATE";
+/// A year as `humantime` has it.
+const YEAR_S: u64 = 31_557_600;
+pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(2 * YEAR_S);
+const VALIDITIES: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(100 * YEAR_S);
+/// The start of 2020, in Unix seconds. Every certificate is valid then: each is from 1975 on, which is rcgen's default.
+pub const EARLIEST_ISSUE_S: u64 = 1_577_836_800;
+
+pub(crate) const CERTIFICATE: &str = "CERTIFICATE";
 const PRIVATE_KEY: &str = "PRIVATE KEY";
 /// The last block of every file. Its label carries the version of the file's layout.
 const HASH_KEY: &str = "CROSSTAP HASH KEY V1";
 
 /// What one party needs in order to join. Certificates and the PKCS #8 key are in DER.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Credentials {
     pub identity: Identity,
     pub authority: Vec<u8>,
@@ -31,10 +41,43 @@ impl Credentials {
         self.hash_key
     }
 
-    pub(crate) fn load(path: &Path, identity: &Identity) -> Result<Self, ConfigError> {
+    pub fn is_of_same_cluster(&self, other: &Credentials) -> bool {
+        self.authority == other.authority && self.hash_key == other.hash_key
+    }
+
+    pub fn load(path: &Path, identity: &Identity) -> Result<Self, ConfigError> {
         let ([certificate, authority, private_key], hash_key) =
             read(path, [CERTIFICATE, CERTIFICATE, PRIVATE_KEY])?;
         Ok(Self { identity: identity.clone(), authority, certificate, private_key, hash_key })
+    }
+}
+
+/// What sets a new certificate apart from its party's others.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    generation: u64,
+    /// Since the Unix epoch.
+    issued: Duration,
+    valid_for: Duration,
+}
+
+impl Terms {
+    /// For a new cluster's certificates, issued now.
+    pub fn first(valid_for: Duration) -> Result<Terms, ConfigError> {
+        if !VALIDITIES.contains(&valid_for) {
+            return Err(ConfigError::Setting("a certificate is valid for 1s to 100 years".into()));
+        }
+        let issued = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        if issued.as_secs() < EARLIEST_ISSUE_S {
+            return Err(ConfigError::Setting("this host's clock is years behind; set it first".into()));
+        }
+        Ok(Terms { generation: 0, issued, valid_for })
+    }
+
+    /// For a later one. The clock puts it after those of which no trace is left here, and `latest` puts it after
+    /// the others even if the clock is or was wrong.
+    pub fn after(self, latest: u64) -> Terms {
+        Terms { generation: latest.saturating_add(1).max(self.issued.as_micros() as u64), ..self }
     }
 }
 
@@ -60,19 +103,27 @@ impl Authority {
         Ok(Self { certificate, issuer: Issuer::new(Self::params(), key), hash_key })
     }
 
+    pub fn certificate(&self) -> &[u8] {
+        &self.certificate
+    }
+
     pub fn to_pem(&self) -> String {
         let key = self.issuer.key().serialize_der();
         encode(&[(CERTIFICATE, &self.certificate), (PRIVATE_KEY, &key), (HASH_KEY, &self.hash_key)])
     }
 
     /// The text of a new credentials file. Only a node's certificate is good for a server.
-    pub fn issue(&self, identity: &Identity) -> Result<String, rcgen::Error> {
+    pub fn issue(&self, identity: &Identity, terms: Terms) -> Result<String, rcgen::Error> {
         let mut params = CertificateParams::default();
         params.distinguished_name.push(DnType::CommonName, identity.label());
         params.is_ca = IsCa::ExplicitNoCa;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        params.subject_alt_names = vec![SanType::URI(identity.uri().try_into()?)];
+        params.subject_alt_names = vec![
+            SanType::URI(identity.uri().try_into()?),
+            SanType::URI(generation_uri(terms.generation).try_into()?),
+        ];
+        params.not_after = (SystemTime::UNIX_EPOCH + terms.issued + terms.valid_for).into();
         if let Identity::Node(_) = identity {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
             params.subject_alt_names.push(SanType::DnsName(NODE_SERVER_NAME.try_into()?));
@@ -102,7 +153,7 @@ fn new_key() -> Result<KeyPair, rcgen::Error> {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
-fn encode(blocks: &[(&str, &[u8])]) -> String {
+pub(crate) fn encode(blocks: &[(&str, &[u8])]) -> String {
     let blocks: Vec<_> = blocks.iter().map(|&(label, contents)| Pem::new(label, contents)).collect();
     pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF))
 }

@@ -4,9 +4,10 @@ use std::fs::{DirBuilder, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use crate::credentials::Authority;
-use crate::{Config, ConfigError, Identity, render};
+use crate::credentials::{Authority, Terms};
+use crate::{Config, ConfigError, DEFAULT_VALIDITY, Identity, render};
 
 pub const FILE_NAME: &str = "crosstap.toml";
 /// Lets a node whose configuration lies beside it found the cluster, once.
@@ -15,12 +16,18 @@ const TICKET_TEXT: &str =
     "The node that founds the cluster removes this file. Without it, run `crosstap admin found`.\n";
 const AUTHORITY_DIR: &str = "ca";
 const AUTHORITY_FILE: &str = "authority.pem";
-const CREDENTIALS_DIR: &str = "credentials";
-const SECRET_MODE: u32 = 0o600;
+pub(crate) const CREDENTIALS_DIR: &str = "credentials";
+pub(crate) const SECRET_MODE: u32 = 0o600;
 
 /// Creates a new cluster's files in `dir`. Invalid settings or an existing cluster leave it untouched.
 pub fn create(dir: &Path, config: &Config) -> Result<(), ConfigError> {
+    create_valid_for(dir, config, DEFAULT_VALIDITY)
+}
+
+/// Like [`create`], with certificates that expire after `valid_for`.
+pub fn create_valid_for(dir: &Path, config: &Config, valid_for: Duration) -> Result<(), ConfigError> {
     config.check()?;
+    let terms = Terms::first(valid_for)?;
     if let Some(name) =
         [FILE_NAME, AUTHORITY_DIR, CREDENTIALS_DIR].iter().find(|name| dir.join(name).exists())
     {
@@ -32,11 +39,13 @@ pub fn create(dir: &Path, config: &Config) -> Result<(), ConfigError> {
         let path = dir.join(name);
         DirBuilder::new().mode(0o700).create(&path).map_err(ConfigError::io(&path))?;
     }
-    let path = dir.join(AUTHORITY_DIR).join(AUTHORITY_FILE);
+    let path = authority_path(dir);
     let authority = Authority::generate().map_err(|error| ConfigError::file(&path, error))?;
     write_new(&path, &authority.to_pem(), SECRET_MODE)?.sync_all().map_err(ConfigError::io(&path))?;
     for identity in config.identities() {
-        write_credentials(dir, &authority, &identity)?;
+        let path = credentials_path(dir, &identity);
+        let text = authority.issue(&identity, terms).map_err(|error| ConfigError::file(&path, error))?;
+        write_new(&path, &text, SECRET_MODE)?;
     }
     let ticket = dir.join(TICKET_FILE);
     std::fs::write(&ticket, TICKET_TEXT).map_err(ConfigError::io(&ticket))?;
@@ -53,22 +62,12 @@ pub fn remove_ticket(dir: &Path) -> std::io::Result<()> {
     std::fs::File::open(dir)?.sync_all()
 }
 
-/// Issues credentials for one more party, using the authority in `dir`, and returns their path.
-pub fn issue(dir: &Path, identity: &Identity) -> Result<PathBuf, ConfigError> {
-    identity.check().map_err(ConfigError::Setting)?;
-    let authority = Authority::load(&dir.join(AUTHORITY_DIR).join(AUTHORITY_FILE))?;
-    write_credentials(dir, &authority, identity)
+pub(crate) fn authority_path(dir: &Path) -> PathBuf {
+    dir.join(AUTHORITY_DIR).join(AUTHORITY_FILE)
 }
 
 pub(crate) fn credentials_path(dir: &Path, identity: &Identity) -> PathBuf {
     dir.join(CREDENTIALS_DIR).join(format!("{}.pem", identity.label()))
-}
-
-fn write_credentials(dir: &Path, authority: &Authority, identity: &Identity) -> Result<PathBuf, ConfigError> {
-    let path = credentials_path(dir, identity);
-    let text = authority.issue(identity).map_err(|error| ConfigError::file(&path, error))?;
-    write_new(&path, &text, SECRET_MODE)?;
-    Ok(path)
 }
 
 fn write_new(path: &Path, text: &str, mode: u32) -> Result<std::fs::File, ConfigError> {

@@ -3,11 +3,13 @@
 //! [`create`] lays out a cluster's directory. [`Config::load`] reads the file back, and
 //! [`Config::credentials`] reads one party's credentials from beside it.
 
+mod certificate;
 mod credentials;
 mod directory;
 mod names;
 mod parse;
 mod render;
+mod renewal;
 mod voters;
 
 use std::ops::RangeInclusive;
@@ -15,9 +17,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-pub use credentials::Credentials;
-pub use directory::{FILE_NAME, TICKET_FILE, create, has_ticket, issue, remove_ticket};
+pub use certificate::Certificate;
+pub use credentials::{Credentials, DEFAULT_VALIDITY, EARLIEST_ISSUE_S};
+pub use directory::{FILE_NAME, TICKET_FILE, create, create_valid_for, has_ticket, remove_ticket};
 pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
+pub use renewal::{
+    ALL_PARTIES, REVOKED_FILE, issue, parties_named, read_revocations, renew, revocations_path,
+    write_revocations,
+};
 pub use voters::lopsided_votes;
 
 /// The site of a node or tap that names none.
@@ -159,14 +166,20 @@ impl Config {
         directory::credentials_path(&self.dir, identity)
     }
 
+    /// Who a program that only reads runs as: `preferred`, unless only the other such party's file can be read here.
+    pub fn reader(&self, preferred: Identity) -> Identity {
+        let is_here = |party: &Identity| std::fs::File::open(self.credentials_path(party)).is_ok();
+        [preferred.clone(), Identity::Console, Identity::Admin].into_iter().find(is_here).unwrap_or(preferred)
+    }
+
     pub fn node(&self, name: &str) -> Option<&NodeEntry> {
         self.nodes.iter().find(|node| node.name == name)
     }
 
-    /// Every party that the file declares, and the administrator.
+    /// Every party that the file declares, the administrator and the console.
     pub fn identities(&self) -> impl Iterator<Item = Identity> {
         let nodes = self.nodes.iter().map(|node| Identity::Node(node.name.clone()));
         let taps = self.taps.iter().map(|tap| Identity::Tap(tap.name.clone()));
-        nodes.chain(taps).chain([Identity::Admin])
+        nodes.chain(taps).chain([Identity::Admin, Identity::Console])
     }
 }

@@ -11,17 +11,25 @@ pub const NODE_SERVER_NAME: &str = "node.crosstap.invalid";
 const MAX_NAME_BYTES: usize = 100;
 
 /// A party to the cluster, as its certificate names it.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Identity {
     Node(String),
     Tap(String),
     Admin,
+    /// Reads what the administrator can, and changes nothing.
+    Console,
 }
 
 impl Identity {
     /// The inverse of the URI that a certificate carries.
     pub fn from_uri(uri: &str) -> Option<Self> {
-        match uri.strip_prefix("crosstap:")? {
+        Self::from_label(uri.strip_prefix("crosstap:")?)
+    }
+
+    /// The inverse of [`Self::label`].
+    pub fn from_label(label: &str) -> Option<Self> {
+        match label {
+            "console" => Some(Self::Console),
             "admin" => Some(Self::Admin),
             label => match label.split_once('-')? {
                 ("node", name) => Some(Self::Node(name.into())),
@@ -35,19 +43,20 @@ impl Identity {
         format!("crosstap:{}", self.label())
     }
 
-    /// `node-NAME`, `tap-NAME` or `admin`.
-    pub(crate) fn label(&self) -> String {
+    /// `node-NAME`, `tap-NAME`, `admin` or `console`.
+    pub fn label(&self) -> String {
         match self {
             Self::Node(name) => format!("node-{name}"),
             Self::Tap(name) => format!("tap-{name}"),
             Self::Admin => "admin".into(),
+            Self::Console => "console".into(),
         }
     }
 
     pub(crate) fn check(&self) -> Result<(), String> {
         match self {
             Self::Node(name) | Self::Tap(name) => check_name(name),
-            Self::Admin => Ok(()),
+            Self::Admin | Self::Console => Ok(()),
         }
     }
 }
@@ -58,6 +67,7 @@ impl fmt::Display for Identity {
             Self::Node(name) => write!(f, "node {name}"),
             Self::Tap(name) => write!(f, "tap {name}"),
             Self::Admin => f.write_str("the administrator"),
+            Self::Console => f.write_str("the console"),
         }
     }
 }

@@ -3,8 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail};
-use crosstap_config::{Config, NodeEntry};
-use crosstap_net::{AdminClient, Client, Identity, MAX_ADMIN_FRAME_BYTES, Service, Target, Tls};
+use crosstap_net::{AdminClient, Client, MAX_ADMIN_FRAME_BYTES, Service, Target};
 use crosstap_protocol::messages;
 use crosstap_protocol::status::NodeStatus;
 use crosstap_report::{RecordFilter, ReportError};
@@ -21,15 +20,11 @@ const TRANSIT_TIME: Duration = Duration::from_micros(crosstap_timing::STATUS_TIM
 pub struct Surveyor {
     admin: AdminClient,
     client: Client,
-    listed: Vec<NodeEntry>,
 }
 
 impl Surveyor {
-    /// It needs the administrator's credentials.
-    pub fn new(config: &Config) -> anyhow::Result<Surveyor> {
-        let tls = Tls::new(&config.credentials(&Identity::Admin)?)?;
-        let client = Client::new(tls, Service::Connections);
-        Ok(Surveyor { admin: AdminClient::new(config)?, client, listed: config.nodes.clone() })
+    pub fn new(admin: AdminClient) -> Surveyor {
+        Surveyor { client: Client::new(admin.tls().clone(), Service::Connections), admin }
     }
 
     /// Finds at least `rows` matches if there are so many, within the limits. It fails with a [`ReportError`] for a
@@ -52,7 +47,7 @@ impl Surveyor {
 
     async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<Answer> {
         // The configuration may reach it under another address than its peers do.
-        let listed = self.listed.iter().filter(|entry| entry.name == node.name);
+        let listed = self.admin.listed_nodes().iter().filter(|entry| entry.name == node.name);
         let target =
             listed.fold(Target::new(&node.name, &node.address), |target, entry| target.or_at(&entry.address));
         let (name, silence) = (format!("node {}", node.name), || format!("node {}: no answer", node.name));

@@ -1,5 +1,6 @@
 //! The client of the `Admin` service: status, and changes to nodes and taps.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -8,18 +9,24 @@ use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, Ad
 use crosstap_protocol::messages;
 use crosstap_protocol::status::Status;
 use futures::stream::{FuturesUnordered, StreamExt};
+use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Client, Identity, Service, Target, Tls};
 
 pub const MAX_ADMIN_FRAME_BYTES: usize = 64 << 20;
-const STATUS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::STATUS_TIMEOUT_US);
+pub(crate) const STATUS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::STATUS_TIMEOUT_US);
 
 /// Long enough to outlast an election.
 const CHANGE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::CHANGE_TIMEOUT_US);
 /// Long enough for nodes that are started together with the command.
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY: Duration = Duration::from_millis(200);
+pub(crate) const RETRY: Duration = Duration::from_millis(200);
+
+/// How many nodes are asked what is revoked, how long they have, and for how long their word is enough.
+const WITNESSES: usize = 5;
+const WITNESS_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::NEW_LINK_US);
+const WITNESS_INTERVAL: Duration = Duration::from_secs(20);
 
 /// A failure that waiting may cure, unlike a refused connection or certificate.
 #[derive(Debug, thiserror::Error)]
@@ -30,14 +37,56 @@ struct NotYet(String);
 pub struct AdminClient {
     tls: Tls,
     nodes: Vec<NodeEntry>,
+    revocations_heard_at: Arc<Mutex<Option<Instant>>>,
 }
 
 impl AdminClient {
     pub fn new(config: &Config) -> anyhow::Result<AdminClient> {
+        Self::open(config, &Identity::Admin)
+    }
+
+    /// A client that only reads, for which the console's credentials do as well as the administrator's.
+    pub fn reader(config: &Config, preferred: Identity) -> anyhow::Result<AdminClient> {
+        Self::open(config, &config.reader(preferred))
+    }
+
+    fn open(config: &Config, party: &Identity) -> anyhow::Result<AdminClient> {
         Ok(AdminClient {
-            tls: Tls::new(&config.credentials(&Identity::Admin)?)?,
+            tls: Tls::open(config, party)?,
             nodes: config.nodes.clone(),
+            revocations_heard_at: Arc::default(),
         })
+    }
+
+    pub fn tls(&self) -> &Tls {
+        &self.tls
+    }
+
+    /// The nodes in the configuration.
+    pub fn listed_nodes(&self) -> &[NodeEntry] {
+        &self.nodes
+    }
+
+    /// Shakes hands with most of a few nodes, unless it has lately. A node whose key is stolen would not say that it
+    /// is revoked, and may be the quickest to answer.
+    pub async fn hear_revocations(&self) {
+        let mut heard_at = self.revocations_heard_at.lock().await;
+        if heard_at.is_some_and(|at| at.elapsed() < WITNESS_INTERVAL) {
+            return;
+        }
+        let mut witnesses = Vec::from_iter(&self.nodes);
+        witnesses.sort_by_key(|node| !node.voter);
+        let mut calls = FuturesUnordered::new();
+        for node in witnesses.into_iter().take(WITNESSES) {
+            calls.push(self.tls.connect(&node.address, &node.name, Service::Admin));
+        }
+        let (mut needed, deadline) = (calls.len() / 2 + 1, Instant::now() + WITNESS_TIMEOUT);
+        while needed > 0
+            && let Ok(Some(call)) = timeout_at(deadline, calls.next()).await
+        {
+            needed -= usize::from(call.is_ok());
+        }
+        *heard_at = Some(Instant::now());
     }
 
     /// Like [`Self::status_now`], but outlasts nodes that are slow or still joining.
@@ -160,7 +209,7 @@ impl AdminClient {
         .await
     }
 
-    async fn ask(
+    pub(crate) async fn ask(
         &self,
         name: &str,
         address: &str,
@@ -173,13 +222,24 @@ impl AdminClient {
         let listed = self.nodes.iter().filter(|entry| entry.name == name);
         let target = listed.fold(Target::new(name, address), |target, entry| target.or_at(&entry.address));
         let client = Client::new(self.tls.clone(), Service::Admin);
-        let link = timeout_at(deadline, client.connect(&target));
-        let (mut reader, mut writer) = link.await.ok().with_context(silence)??.split();
+        let others_word = async {
+            if self.nodes.iter().any(|other| other.name != name) {
+                self.hear_revocations().await
+            }
+        };
+        let (link, ()) = tokio::join!(timeout_at(deadline, client.connect(&target)), others_word);
+        let (mut reader, mut writer) = link.ok().with_context(silence)??.split();
         let exchange = async {
             writer.send(&[messages::encode(request)]).await?;
-            anyhow::Ok(messages::decode(
-                &reader.recv(MAX_ADMIN_FRAME_BYTES).await?.context("it closed the link")?,
-            )?)
+            let frame = reader.recv(MAX_ADMIN_FRAME_BYTES).await?.context("it closed the link")?;
+            let mut reply = messages::decode(&frame)?;
+            // A node with a stolen key could claim to have the renewed one.
+            if let AdminReply::Certificates(in_use) = &mut reply
+                && let Some(own) = in_use.first_mut()
+            {
+                own.generation = reader.peers_generation();
+            }
+            anyhow::Ok(reply)
         };
         timeout_at(deadline, exchange).await.ok().with_context(silence)?.context(node)
     }
@@ -225,7 +285,7 @@ async fn see_through<F: Future<Output = anyhow::Result<Option<AdminReply>>>>(
                     is_in_doubt = sequence.is_some();
                     reason
                 }
-                (AdminReply::Status(_), _) => bail!("the leader answered with its status"),
+                (other, _) => bail!("the leader answered {other:?}"),
             },
         };
         if Instant::now() > deadline {

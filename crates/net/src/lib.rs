@@ -1,7 +1,8 @@
 //! Mutual TLS and length-prefixed frames.
 //!
 //! Every party holds a certificate from the cluster's authority. [`Tls`] turns a TCP connection into a
-//! [`Link`] whose far end is known, and allowed to use the [`Service`] that it asked for.
+//! [`Link`] whose far end is known, and allowed to use the [`Service`] that it asked for. A link outlasts the
+//! renewal and the expiry of a certificate, and ends with its revocation.
 //!
 //! A [`Client`] connects and reconnects: for a long-lived [`Session`], or for the requests of a [`Pool`].
 //! [`AdminClient`] speaks the `Admin` service.
@@ -9,15 +10,19 @@
 mod admin;
 mod client;
 mod direct;
+mod handshake;
 mod link;
 mod outdated;
 mod pool;
+mod revoke;
 mod service;
 mod tls;
+mod trust;
 
 pub use admin::{AdminClient, MAX_ADMIN_FRAME_BYTES};
 pub use client::{Client, Retry, Session, Target};
 pub use crosstap_config::Identity;
+pub use handshake::LinkMessages;
 pub use link::{Link, Reader, Writer};
 pub use pool::Pool;
 pub use service::{Service, WIRE_VERSION};

@@ -1,41 +1,84 @@
 //! Frames on an authenticated stream: a 32-bit big-endian length, then that many bytes.
+//!
+//! A frame that follows [`NOTICE_MARK`] is the link's own [`Notice`], which the service never sees.
 
 use std::io::{self, ErrorKind, IoSlice};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
+use crosstap_protocol::messages;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+
+use crate::handshake::{LIST_BYTES, SMALL_BYTES};
+use crate::trust::{Herald, Notice, Peer, invalid};
 
 pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
 
-/// A connection to an authenticated peer. It closes when both halves are dropped.
-#[derive(Debug)]
-pub struct Link(pub(crate) Box<Stream>);
+/// A length that no frame has.
+const NOTICE_MARK: [u8; 4] = [u8::MAX; 4];
+/// How often a node tells its time on a link that is in use.
+const CLOCK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A connection to an authenticated peer. It closes when both halves are dropped. Both fail once the peer's
+/// certificate is revoked.
+pub struct Link {
+    stream: Box<Stream>,
+    herald: Herald,
+    peer: Arc<Peer>,
+}
+
+impl std::fmt::Debug for Link {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Link").field(self.stream.get_ref().0).finish()
+    }
+}
 
 impl Link {
+    pub(crate) fn new(stream: Stream, herald: Herald, peer: Arc<Peer>) -> Link {
+        Link { stream: Box::new(stream), herald, peer }
+    }
+
     /// For an accepted link: whether its TCP connection ends at the peer's own host, and not at a proxy.
     pub fn is_direct(&self) -> bool {
-        crate::direct::is_direct(self.0.get_ref().0)
+        crate::direct::is_direct(self.stream.get_ref().0)
     }
 
     /// Until the returned function is called or dropped, the socket stays open. Calling it makes the link end with a
     /// reset, and not with the close that a dying process leaves.
     pub fn resetter(&self) -> io::Result<impl FnOnce() -> io::Result<()> + use<>> {
-        let socket = socket2::SockRef::from(self.0.get_ref().0).try_clone()?;
-        Ok(move || socket.set_linger(Some(std::time::Duration::ZERO)))
+        let socket = socket2::SockRef::from(self.stream.get_ref().0).try_clone()?;
+        Ok(move || socket.set_linger(Some(Duration::ZERO)))
     }
 
+    /// It must be called within a tokio runtime.
     pub fn split(self) -> (Reader, Writer) {
-        let (read, write) = tokio::io::split(self.0);
-        (
-            Reader { stream: read, header: [0; 4], header_bytes: 0, body: Vec::new(), is_finished: false },
-            Writer { stream: write },
-        )
+        let (read, write) = tokio::io::split(self.stream);
+        let outlet =
+            Arc::new(Mutex::new(Outlet { stream: write, is_between_frames: true, is_in_use: false }));
+        let mut notices = JoinSet::new();
+        notices.spawn(send_notices(self.herald, Arc::downgrade(&outlet)));
+        let reader = Reader {
+            stream: read,
+            peer: self.peer.clone(),
+            is_in_notice: false,
+            header: [0; 4],
+            header_bytes: 0,
+            body: Vec::new(),
+            is_finished: false,
+        };
+        (reader, Writer { outlet, peer: self.peer, _notices: notices })
     }
 }
 
 pub struct Reader {
     stream: ReadHalf<Box<Stream>>,
+    peer: Arc<Peer>,
+    is_in_notice: bool,
     header: [u8; 4],
     header_bytes: usize,
     body: Vec<u8>,
@@ -43,6 +86,11 @@ pub struct Reader {
 }
 
 impl Reader {
+    /// That of the certificate which the peer has proved to be its own.
+    pub(crate) fn peers_generation(&self) -> u64 {
+        self.peer.certificate().generation
+    }
+
     /// Whether the peer has called [`Writer::finish`]. Nothing on the way can feign that.
     pub fn is_finished(&self) -> bool {
         self.is_finished
@@ -56,7 +104,7 @@ impl Reader {
     /// Reads and forgets all that comes, until the peer closes the link.
     pub async fn discard(&mut self) -> io::Result<()> {
         self.body = Vec::new();
-        tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+        unless_revoked(&self.peer, tokio::io::copy(&mut self.stream, &mut tokio::io::sink())).await.map(drop)
     }
 
     /// The next frame, or `None` if the peer closed the link between frames.
@@ -64,6 +112,20 @@ impl Reader {
     /// A frame longer than `max_bytes` is an error, raised before anything is allocated for it.
     /// This is cancel safe: a later call carries on with the same frame.
     pub async fn recv(&mut self, max_bytes: usize) -> io::Result<Option<Bytes>> {
+        let peer = self.peer.clone();
+        unless_revoked(&peer, async {
+            while let Some(frame) = self.frame_or_notice(max_bytes).await? {
+                if !std::mem::take(&mut self.is_in_notice) {
+                    return Ok(Some(frame));
+                }
+                peer.handle_notice(messages::decode(&frame).map_err(invalid)?)?;
+            }
+            Ok(None)
+        })
+        .await
+    }
+
+    async fn frame_or_notice(&mut self, max_frame_bytes: usize) -> io::Result<Option<Bytes>> {
         let cut_short =
             || io::Error::new(ErrorKind::UnexpectedEof, "the peer closed the link within a frame");
         while self.header_bytes < self.header.len() {
@@ -80,7 +142,15 @@ impl Reader {
                 return if self.header_bytes == 0 { Ok(None) } else { Err(cut_short()) };
             }
             self.header_bytes += read;
+            if self.header[..self.header_bytes] == NOTICE_MARK && !self.is_in_notice {
+                (self.is_in_notice, self.header_bytes) = (true, 0);
+            }
         }
+        let max_bytes = match self.is_in_notice {
+            false => max_frame_bytes,
+            true if self.peer.may_revoke() => LIST_BYTES,
+            true => SMALL_BYTES,
+        };
         let length = u32::from_be_bytes(self.header) as usize;
         if length > max_bytes {
             let message = format!("a frame of {length} bytes exceeds the limit of {max_bytes}");
@@ -99,7 +169,9 @@ impl Reader {
 }
 
 pub struct Writer {
-    stream: WriteHalf<Box<Stream>>,
+    outlet: Arc<Mutex<Outlet>>,
+    peer: Arc<Peer>,
+    _notices: JoinSet<()>,
 }
 
 impl Writer {
@@ -112,30 +184,82 @@ impl Writer {
 
     /// Tells the peer that no frame follows. The link can still be read.
     pub async fn finish(&mut self) -> io::Result<()> {
-        self.stream.shutdown().await
+        let mut outlet = self.outlet.lock().await;
+        outlet.is_between_frames = false;
+        outlet.stream.shutdown().await
     }
 
     /// Sends several frames at once, which costs both ends little more than one.
     pub async fn send_all(&mut self, frames: &[impl AsRef<[Bytes]>]) -> io::Result<()> {
         let header = |frame: &[Bytes]| {
-            u32::try_from(frame.iter().map(Bytes::len).sum::<usize>()).map(u32::to_be_bytes)
+            let length = u32::try_from(frame.iter().map(Bytes::len).sum::<usize>()).ok();
+            length.map(u32::to_be_bytes).filter(|&header| header != NOTICE_MARK)
         };
-        let headers: Vec<_> =
-            (frames.iter().map(|frame| header(frame.as_ref())).collect::<Result<_, _>>())
-                .map_err(|_| io::Error::new(ErrorKind::InvalidInput, "a frame must be shorter than 4 GiB"))?;
+        let headers: Vec<_> = (frames.iter().map(|frame| header(frame.as_ref())).collect::<Option<_>>())
+            .ok_or_else(|| io::Error::new(ErrorKind::InvalidInput, "a frame must be shorter than 4 GiB"))?;
         let mut slices = Vec::new();
         for (header, parts) in headers.iter().zip(frames) {
             slices.push(IoSlice::new(header));
             slices
                 .extend(parts.as_ref().iter().filter(|part| !part.is_empty()).map(|part| IoSlice::new(part)));
         }
-        let mut unsent = &mut slices[..];
+        unless_revoked(&self.peer, async {
+            let mut outlet = self.outlet.lock().await;
+            outlet.is_in_use = true;
+            outlet.write(&mut slices).await
+        })
+        .await
+    }
+}
+
+/// The sending half, which the service's frames and the link's notices take in turns.
+struct Outlet {
+    stream: WriteHalf<Box<Stream>>,
+    /// False after a write that was cancelled, when a notice would be read as the rest of its frame.
+    is_between_frames: bool,
+    /// Whether the service has sent anything since the time was last told.
+    is_in_use: bool,
+}
+
+impl Outlet {
+    async fn write(&mut self, mut unsent: &mut [IoSlice<'_>]) -> io::Result<()> {
+        self.is_between_frames = false;
         while !unsent.is_empty() {
             match self.stream.write_vectored(unsent).await? {
                 0 => return Err(ErrorKind::WriteZero.into()),
                 written => IoSlice::advance_slices(&mut unsent, written),
             }
         }
+        self.is_between_frames = true;
         self.stream.flush().await
+    }
+
+    async fn write_notice(&mut self, notice: &Notice) -> io::Result<()> {
+        let body = messages::encode(notice);
+        self.write(&mut [&NOTICE_MARK[..], &(body.len() as u32).to_be_bytes(), &body].map(IoSlice::new)).await
+    }
+}
+
+/// A task of its own, since some services never send in one direction.
+async fn send_notices(mut herald: Herald, outlet: Weak<Mutex<Outlet>>) {
+    loop {
+        let news = timeout(CLOCK_INTERVAL, herald.next()).await.ok();
+        let Some(outlet) = outlet.upgrade() else { return };
+        let mut outlet = outlet.lock().await;
+        // Nobody may be reading an idle link, so the time would pile up there.
+        let notice = news.or_else(|| herald.clock().filter(|_| std::mem::take(&mut outlet.is_in_use)));
+        if let Some(notice) = notice
+            && (!outlet.is_between_frames || outlet.write_notice(&notice).await.is_err())
+        {
+            return;
+        }
+    }
+}
+
+async fn unless_revoked<T>(peer: &Peer, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+    tokio::select! {
+        biased;
+        error = peer.revoked() => Err(error),
+        outcome = work => outcome,
     }
 }

@@ -3,8 +3,10 @@
 use std::io::{self, ErrorKind};
 
 use crosstap_config::Identity;
+use tokio::io::AsyncWriteExt;
 
-use crate::Link;
+use crate::handshake;
+use crate::link::Stream;
 
 /// Each old protocol, and the variant of the node's message in it that carries a reason for refusing.
 pub const PROTOCOLS: [(&str, u8); 4] =
@@ -12,13 +14,15 @@ pub const PROTOCOLS: [(&str, u8); 4] =
 
 const REASON: &str =
     "the cluster runs a later release of crosstap; install it on this host too, and start again";
-const _: () = assert!(REASON.len() < 128, "postcard gives such a length one byte");
+/// The byte with which those releases' nodes ended the handshake.
+const ADMITTED: u8 = 1;
 
-pub async fn turn_away(peer: &Identity, link: Link, refusal: u8) -> io::Error {
-    let (mut reader, mut writer) = link.split();
-    if writer.send(&[vec![refusal, REASON.len() as u8].into(), REASON.into()]).await.is_ok() {
+pub async fn turn_away(peer: &Identity, mut stream: Stream, refusal: u8) -> io::Error {
+    if stream.write_u8(ADMITTED).await.is_ok()
+        && handshake::send(&mut stream, &(refusal, REASON)).await.is_ok()
+    {
         // Closing with its messages unread would reset the connection, and could lose the reason.
-        while let Ok(Some(_)) = reader.recv(1 << 20).await {}
+        _ = tokio::io::copy(&mut stream, &mut tokio::io::sink()).await;
     }
     io::Error::new(ErrorKind::Unsupported, format!("{peer} runs an earlier release of crosstap; upgrade it"))
 }

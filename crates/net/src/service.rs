@@ -4,7 +4,7 @@ use crosstap_config::Identity;
 
 /// The version of all services. Raise the number when a message comes to mean something else. The rest is a digest
 /// of the messages' layouts, which a test of `crosstap-node` works out.
-pub const WIRE_VERSION: &str = "4.8d03e748";
+pub const WIRE_VERSION: &str = "4.1e7b4717";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Service {
@@ -43,7 +43,7 @@ impl Service {
         match identity {
             Identity::Node(_) => matches!(self, Self::Raft | Self::Control | Self::Copies),
             Identity::Tap(_) => self == Self::Feed,
-            Identity::Admin => matches!(self, Self::Admin | Self::Connections),
+            Identity::Admin | Identity::Console => matches!(self, Self::Admin | Self::Connections),
         }
     }
 }

@@ -1,27 +1,28 @@
-//! The handshake: TLS 1.3 with a certificate on both sides, then the server's one-byte yes or no.
+//! The handshake: TLS 1.3 with a certificate on both sides, then the listener's yes or no.
 
 use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_config::{Credentials, Identity, NODE_SERVER_NAME};
+use anyhow::ensure;
+use crosstap_config::{Certificate, Config, Credentials, Identity, NODE_SERVER_NAME, revocations_path};
 use crosstap_names::Names;
+use crosstap_protocol::certificates::CertificateStatus;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rustls::client::Resumption;
-use rustls::crypto::{CryptoProvider, aws_lc_rs};
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
-use rustls::server::WebPkiClientVerifier;
-use rustls::version::TLS13;
-use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
+use rustls::pki_types::ServerName;
+use rustls::{AlertDescription, ConnectionCommon};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
+use crate::handshake::{self, Admission, Greeting, LIST_BYTES, SMALL_BYTES};
+use crate::link::Stream;
+use crate::trust::{End, Files, Herald, Peer, Refusal, Revocations, Scope, Trust, clock_s, denied};
 use crate::{Link, Service, direct, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
@@ -34,59 +35,67 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_micros(crosstap_timing::KEEP
 /// The kernel would queue megabytes. On a busy link a heartbeat behind them arrives seconds old.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 256 << 10;
-/// In TLS 1.3 the client finishes before the server has judged it, so the server says what it decided.
-const ADMITTED: u8 = 1;
-const REFUSED: u8 = 0;
+/// Names the secret that is exported from a TLS session (RFC 8446, section 7.5).
+const LINK_SECRET_LABEL: &[u8] = b"EXPERIMENTAL crosstap link secret";
 
 /// One party's end of the cluster's connections.
 #[derive(Clone)]
 pub struct Tls {
-    client: Arc<ClientConfig>,
-    server: Arc<ServerConfig>,
+    trust: Arc<Trust>,
+    files: Arc<Files>,
     names: Arc<Names>,
 }
 
 impl Tls {
-    pub fn new(credentials: &Credentials) -> io::Result<Self> {
-        let identity = &credentials.identity;
-        let unusable =
-            |why| io::Error::new(ErrorKind::InvalidData, format!("the credentials of {identity}: {why}"));
-        match identity_in(&credentials.certificate.as_slice().into()) {
-            Some(named) if named == *identity => {
-                Self::configure(credentials).map_err(|e| unusable(e.to_string()))
-            }
-            Some(named) => Err(unusable(format!("they were issued to {named}"))),
-            None => Err(unusable("the certificate is damaged".into())),
-        }
+    /// Uses a party's credentials file, and each renewed one that takes its place.
+    pub fn open(config: &Config, party: &Identity) -> anyhow::Result<Self> {
+        let tls = Tls::new(&config.credentials(party)?)?;
+        tls.files.load(&revocations_path(&config.dir))?;
+        tls.files.follow(config.credentials_path(party))?;
+        Ok(tls)
     }
 
-    fn configure(credentials: &Credentials) -> Result<Self, Box<dyn std::error::Error>> {
-        let provider = Arc::new(CryptoProvider {
-            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-            ..aws_lc_rs::default_provider()
-        });
-        let mut roots = RootCertStore::empty();
-        roots.add(credentials.authority.as_slice().into())?;
-        let roots = Arc::new(roots);
-        let chain = || vec![CertificateDer::from(credentials.certificate.clone())];
-        let key = || PrivatePkcs8KeyDer::from(credentials.private_key.clone()).into();
+    /// Uses these credentials, and reads no file.
+    pub fn new(credentials: &Credentials) -> io::Result<Self> {
+        let trust = Trust::new(credentials)?;
+        Ok(Tls { files: Files::new(trust.clone()), trust, names: Arc::default() })
+    }
 
-        let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&TLS13])?
-            .with_root_certificates(roots.clone())
-            .with_client_auth_cert(chain(), key())?;
-        client.resumption = Resumption::disabled();
+    /// Uses renewed credentials from now on, also on open links. It refuses any that would cut this party off.
+    pub fn take_up(&self, credentials: &Credentials) -> anyhow::Result<()> {
+        self.trust.take_up(credentials)
+    }
 
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
-        let mut server = ServerConfig::builder_with_provider(provider)
-            .with_protocol_versions(&[&TLS13])?
-            .with_client_cert_verifier(verifier)
-            .with_single_cert(chain(), key())?;
-        let outdated = outdated::PROTOCOLS.map(|(name, _)| name.into());
-        server.alpn_protocols =
-            Service::ALL.map(Service::protocol).into_iter().chain(outdated).map(Vec::from).collect();
-        server.send_tls13_tickets = 0;
-        Ok(Self { client: Arc::new(client), server: Arc::new(server), names: Arc::default() })
+    /// Revokes what came before each of these certificates, which are in DER. Peers on open links are told.
+    pub fn revoke(&self, successors: &[Vec<u8>]) -> anyhow::Result<()> {
+        Ok(self.trust.learn(successors)?)
+    }
+
+    /// Whether `successor` would revoke more than this party knows to be revoked.
+    pub fn would_revoke(&self, successor: &Certificate) -> bool {
+        self.trust.revocations().lacks(successor)
+    }
+
+    /// Fails for a certificate that is not this cluster's, or is known to be revoked.
+    pub fn check_valid(&self, certificate: &Certificate) -> anyhow::Result<()> {
+        ensure!(self.trust.keys().is_genuine(certificate), "it is another cluster's");
+        ensure!(!self.trust.revocations().covers(certificate), "it is revoked");
+        Ok(())
+    }
+
+    /// Learns the revocations in a file, and writes later ones to it, even if it could not be read.
+    pub fn keep_revocations_in(&self, path: PathBuf) -> anyhow::Result<()> {
+        self.files.keep_in(path)
+    }
+
+    /// Blocks until that file is up to date. After [`Self::open`] it also follows by itself, within a second.
+    pub fn save_revocations(&self) -> anyhow::Result<()> {
+        self.files.save()
+    }
+
+    /// This party's own certificate, and then those that its callers use.
+    pub fn certificates_in_use(&self) -> Vec<CertificateStatus> {
+        self.trust.in_use()
     }
 
     /// Looks up the host name in `address` now, so that the first link to it need not wait for a resolver.
@@ -109,47 +118,79 @@ impl Tls {
         let handshake = async {
             let socket = tune(dial(&self.names, address).await?)?;
             let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
-            let connector = TlsConnector::from(self.client.clone());
-            let mut stream =
+            let keys = self.trust.keys();
+            let connector = TlsConnector::from(keys.client.clone());
+            let stream =
                 connector.with_alpn(vec![service.protocol().into()]).connect(server_name, socket).await?;
-            match peer_identity(stream.get_ref().1)? {
-                Identity::Node(name) if name == node_name => {}
-                other => return Err(denied(format!("{other} answered instead"))),
+            let ((node, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, Stream::from(stream));
+            if !matches!(&node.party, Identity::Node(name) if name == node_name) {
+                return Err(denied(format!("{} answered instead", node.party)));
             }
-            if stream.read_u8().await? != ADMITTED {
-                return Err(denied(format!("these credentials may not use {}", service.protocol())));
-            }
-            Ok(Link(Box::new(stream.into())))
+            let shared = self.greet(&mut stream, &keys.certificate.party, &node).await?;
+            let peer = Peer::new(self.trust.clone(), End::Listener, node, link_secret);
+            Ok(Link::new(stream, Herald::new(&peer, keys, shared), peer))
         };
         in_time(handshake)
             .await
             .map_err(|e| io::Error::new(e.kind(), format!("node {node_name} at {address}: {e}")))
     }
 
+    /// The caller's part after TLS. Returns revocations that the node is known to have.
+    async fn greet(&self, stream: &mut Stream, me: &Identity, node: &Certificate) -> io::Result<Revocations> {
+        let (scope, known) = (Scope::of(me), self.trust.revocations());
+        if known.covers(node) {
+            return Err(Refusal::Revoked.of(&node.party));
+        }
+        handshake::send(stream, &Greeting { clock_s: clock_s(), revocations_digest: known.digest(scope) })
+            .await?;
+        let verdict: Result<Admission, Refusal> = handshake::receive(stream, LIST_BYTES).await?;
+        let Admission { greeting, successors } = verdict.map_err(|refusal| refusal.of(me))?;
+        self.trust.learn(&successors)?;
+        self.trust.judge(node, greeting.clock_s).map_err(|refusal| refusal.of(&node.party))?;
+        let known = self.trust.revocations();
+        Ok(if known.digest(scope) == greeting.revocations_digest { known } else { Revocations::default() })
+    }
+
     /// Authenticates an incoming connection, and admits it if its certificate allows the service it asks for.
     pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Service, Link)> {
         in_time(async {
-            let mut stream = TlsAcceptor::from(self.server.clone()).accept(tune(socket)?).await?;
-            let identity = peer_identity(stream.get_ref().1)?;
-            let protocol = stream.get_ref().1.alpn_protocol();
+            let keys = self.trust.keys();
+            let stream = TlsAcceptor::from(keys.server.clone()).accept(tune(socket)?).await?;
+            let ((caller, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, Stream::from(stream));
+            let (identity, protocol) = (caller.party.clone(), stream.get_ref().1.alpn_protocol());
             if let Some(&(_, refusal)) =
                 outdated::PROTOCOLS.iter().find(|(old, _)| Some(old.as_bytes()) == protocol)
             {
-                stream.write_u8(ADMITTED).await?;
-                return Err(outdated::turn_away(&identity, Link(Box::new(stream.into())), refusal).await);
+                return Err(outdated::turn_away(&identity, stream, refusal).await);
             }
             let service =
                 Service::ALL.into_iter().find(|service| Some(service.protocol().as_bytes()) == protocol);
             let service = service.ok_or_else(|| denied(format!("{identity} named no service")))?;
-            let admitted = service.admits(&identity);
-            stream.write_u8(if admitted { ADMITTED } else { REFUSED }).await?;
-            stream.flush().await?;
-            if !admitted {
-                return Err(denied(format!("{identity} may not use {}", service.protocol())));
-            }
-            Ok((identity, service, Link(Box::new(stream.into()))))
+            let shared = self.admit(&mut stream, &caller, service).await?;
+            let peer = Peer::new(self.trust.clone(), End::Caller, caller, link_secret);
+            Ok((identity, service, Link::new(stream, Herald::new(&peer, keys, shared), peer)))
         })
         .await
+    }
+
+    /// The listener's part after TLS. Returns revocations that the caller is known to have.
+    async fn admit(
+        &self,
+        stream: &mut Stream,
+        caller: &Certificate,
+        service: Service,
+    ) -> io::Result<Revocations> {
+        let theirs: Greeting = handshake::receive(stream, SMALL_BYTES).await?;
+        let (scope, known) = (Scope::of(&caller.party), self.trust.revocations());
+        let allowed = if service.admits(&caller.party) { Ok(()) } else { Err(Refusal::WrongService) };
+        let verdict = allowed.and_then(|()| self.trust.judge(caller, theirs.clock_s)).map(|()| {
+            let greeting = Greeting { clock_s: clock_s(), revocations_digest: known.digest(scope) };
+            let agree = greeting.revocations_digest == theirs.revocations_digest;
+            let successors = if agree { Vec::new() } else { known.since(&Revocations::default(), scope) };
+            Admission { greeting, successors }
+        });
+        handshake::send(stream, &verdict).await?;
+        verdict.map(|_| known).map_err(|refusal| refusal.of(&caller.party))
     }
 }
 
@@ -217,17 +258,14 @@ async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Resul
     })
 }
 
-fn peer_identity(state: &CommonState) -> io::Result<Identity> {
-    let certificate = state.peer_certificates().and_then(<[_]>::first);
-    certificate.and_then(identity_in).ok_or_else(|| denied("the peer's certificate names no party".into()))
-}
-
-fn identity_in(certificate: &CertificateDer) -> Option<Identity> {
-    webpki::EndEntityCert::try_from(certificate).ok()?.valid_uri_names().find_map(Identity::from_uri)
-}
-
-fn denied(message: String) -> io::Error {
-    io::Error::new(ErrorKind::PermissionDenied, message)
+/// The peer's certificate, and a secret that only the two ends of this session have.
+fn peer_of<Side>(session: &ConnectionCommon<Side>) -> io::Result<(Certificate, [u8; 32])> {
+    let certificate =
+        session.peer_certificates().and_then(<[_]>::first).and_then(|der| Certificate::parse(der));
+    Ok((
+        certificate.ok_or_else(|| denied("the peer's certificate names no party".into()))?,
+        session.export_keying_material([0; 32], LINK_SECRET_LABEL, None).map_err(io::Error::other)?,
+    ))
 }
 
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crosstap_cluster::node::Node;
 use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_consensus::Readiness;
-use crosstap_net::{Link, MAX_ADMIN_FRAME_BYTES};
+use crosstap_net::{Identity, Link, MAX_ADMIN_FRAME_BYTES};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
 use tokio::sync::watch;
@@ -13,41 +13,50 @@ use tokio::time::timeout;
 
 use crate::handle::Handle;
 use crate::listener::Services;
-use crate::settings;
+use crate::{certificates, settings};
 
 const MARK_WAIT: Duration = Duration::from_secs(3);
 const RELEASE_WAIT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
 
-pub async fn serve(link: Link, services: &Services) -> anyhow::Result<()> {
-    let Services { node, consensus, founder, .. } = services;
+pub async fn serve(caller: &Identity, link: Link, services: &Services) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_ADMIN_FRAME_BYTES).await? {
-        let request = messages::decode(&frame)?;
-        let Some(status) = node.status().await else {
-            if let AdminRequest::Found = request {
-                founder.order();
+        let reply = match messages::decode::<AdminRequest>(&frame)? {
+            request if *caller != Identity::Admin && !request.only_reads() => {
+                AdminReply::Decided(AdminOutcome::Refused(format!("{caller} may only read")))
             }
-            let reason = match consensus.readiness().borrow().clone() {
-                Readiness::Waiting(reason) | Readiness::Aside(reason) => reason,
-                _ => "it is starting".into(),
-            };
-            writer.send(&[messages::encode(&AdminReply::Unavailable(reason))]).await?;
-            continue;
-        };
-        let reply = match request {
-            AdminRequest::Status | AdminRequest::Found => AdminReply::Status(Box::new(status)),
-            AdminRequest::FreshStatus => node
-                .ask_afresh(Node::status_since)
-                .await
-                .map_or_else(stopping, |status| AdminReply::Status(Box::new(status))),
-            AdminRequest::NextSequence => {
-                AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
-            }
-            AdminRequest::Change(change) => make_change(change, services).await,
+            AdminRequest::Certificates => AdminReply::Certificates(services.tls.certificates_in_use()),
+            AdminRequest::Revoke(successors) => certificates::revoke(successors, services.tls.clone()).await,
+            request => answer_as_member(request, services).await,
         };
         writer.send(&[messages::encode(&reply)]).await?;
     }
     Ok(())
+}
+
+/// Answers the requests for which the node must have joined the cluster.
+async fn answer_as_member(request: AdminRequest, services: &Services) -> AdminReply {
+    let Services { node, consensus, founder, tls, .. } = services;
+    let Some(status) = node.status().await else {
+        if let AdminRequest::Found = request {
+            founder.order();
+        }
+        return AdminReply::Unavailable(match consensus.readiness().borrow().clone() {
+            Readiness::Waiting(reason) | Readiness::Aside(reason) => reason,
+            _ => "it is starting".into(),
+        });
+    };
+    let reply_with = |status| AdminReply::Status(Box::new(certificates::add_to(status, tls)));
+    match request {
+        AdminRequest::FreshStatus => {
+            node.ask_afresh(Node::status_since).await.map_or_else(stopping, reply_with)
+        }
+        AdminRequest::NextSequence => {
+            AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
+        }
+        AdminRequest::Change(change) => make_change(change, services).await,
+        _ => reply_with(status),
+    }
 }
 
 fn stopping() -> AdminReply {
@@ -121,7 +130,7 @@ async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>
         | Admin::RetireNode(_)
         | Admin::RetireLostNode(_)
         | Admin::Abandon { .. }) => node.ask_afresh(move |node, since| node.risk_of(&change, since)).await,
-        change @ (Admin::RetireTap(_) | Admin::DrainNode(_)) => {
+        change @ (Admin::RetireTap(_) | Admin::RetireTaps(_) | Admin::DrainNode(_)) => {
             node.ask(move |node| node.risk_of(&change, node.now())).await
         }
         _ => Some(None),

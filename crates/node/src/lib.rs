@@ -2,6 +2,7 @@
 
 mod address_lists;
 mod admin;
+mod certificates;
 mod connections;
 mod copies;
 mod data_dir;
@@ -91,7 +92,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let NodeOptions { config, name, data_dir, .. } = &options;
     let entry = config.node(name).with_context(|| format!("the configuration has no node named {name}"))?;
     let credentials = config.credentials(&Identity::Node(name.clone()))?;
-    let tls = Tls::new(&credentials)?;
+    let tls = Tls::open(config, &credentials.identity)?;
     config.nodes.iter().for_each(|node| tls.prepare(&node.address));
     let in_data_dir = || format!("cannot use the data directory {}", data_dir.display());
     let _lock = data_dir::lock(data_dir).with_context(in_data_dir)?;
@@ -115,6 +116,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let marker = marker_name(&credentials.hash_key());
     let fits = || data_dir::fits_key(data_dir, &store, credentials.hash_key(), &genesis);
     data_dir::claim(data_dir, &marker, options.adopt_data, fits).await.with_context(in_data_dir)?;
+    tls.keep_revocations_in(data_dir.join(crosstap_config::REVOKED_FILE))?;
     let disk = Disk::new(store)?;
     let replica = Replica(StoredState::from(genesis));
     let new_sink = NewSink { address: config.sink.clone(), marker, data_dir: data_dir.clone() };
@@ -146,7 +148,14 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         workers: Arc::default(),
     };
     if let Some(addresses) = metrics_addresses {
-        metrics::start(addresses, services.node.clone(), consensus.readiness(), sink.clone()).await?;
+        metrics::start(
+            addresses,
+            services.node.clone(),
+            consensus.readiness(),
+            sink.clone(),
+            services.tls.clone(),
+        )
+        .await?;
     }
     tokio::spawn(listener::accept(listener, services.clone()));
     tracing::info!("node {name} is listening on {address}, with {} workers", tuning.workers);

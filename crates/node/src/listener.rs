@@ -1,6 +1,7 @@
 //! Accepts connections and serves each according to who is calling.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -63,8 +64,8 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
     drop(handshake);
     let (identity, service, link) = match accepted {
         Ok(accepted) => accepted,
-        Err(error) if error.kind() == std::io::ErrorKind::Unsupported => {
-            return address.into_iter().for_each(|address| warn_of_other_release(address.ip(), &error));
+        Err(error) if matches!(error.kind(), ErrorKind::Unsupported | ErrorKind::PermissionDenied) => {
+            return address.into_iter().for_each(|address| warn_of_refusal(address.ip(), &error));
         }
         Err(error) => return tracing::debug!("turned {address:?} away: {error}"),
     };
@@ -80,15 +81,17 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
             let is_member = || state.borrow().0.current().node_named(name).is_some();
             copies::serve(name, link, disk, sink, &joiner, is_member).await
         }
-        (Identity::Admin, Service::Admin) => admin::serve(link, &services).await,
-        (Identity::Admin, Service::Connections) => connections::serve(link, &services).await,
+        (Identity::Admin | Identity::Console, Service::Admin) => {
+            admin::serve(&identity, link, &services).await
+        }
+        (Identity::Admin | Identity::Console, Service::Connections) => {
+            connections::serve(link, &services).await
+        }
         _ => Err(anyhow::anyhow!("may not use {service:?}")),
     };
     match served {
         Err(error)
-            if error
-                .downcast_ref::<std::io::Error>()
-                .is_none_or(|e| e.kind() == std::io::ErrorKind::InvalidData) =>
+            if error.downcast_ref::<std::io::Error>().is_none_or(|e| e.kind() == ErrorKind::InvalidData) =>
         {
             tracing::warn!("dropped a link from {identity}: {error:#}");
         }
@@ -97,11 +100,11 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
     }
 }
 
-/// Such a peer tries again several times a second, so each host is named once.
-fn warn_of_other_release(host: IpAddr, error: &std::io::Error) {
-    static NAMED: Mutex<BTreeSet<IpAddr>> = Mutex::new(BTreeSet::new());
+/// Such a peer tries again several times a second, so each host is named once for each reason.
+fn warn_of_refusal(host: IpAddr, error: &std::io::Error) {
+    static NAMED: Mutex<BTreeSet<(IpAddr, String)>> = Mutex::new(BTreeSet::new());
     let mut named = NAMED.lock().expect("no panic happens under this lock");
-    if named.len() < MAX_HOSTS_NAMED && named.insert(host) {
+    if named.len() < MAX_HOSTS_NAMED && named.insert((host, error.to_string())) {
         tracing::warn!("turned {host} away: {error}");
     }
 }

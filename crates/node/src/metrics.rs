@@ -15,6 +15,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use crosstap_consensus::Readiness;
+use crosstap_net::Tls;
+use crosstap_protocol::certificates::CertificateStatus;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::{NodeStatus, Status, TapStatus};
 use prometheus_client::metrics::counter::Counter;
@@ -48,13 +50,14 @@ pub async fn start(
     node: Handle,
     readiness: watch::Receiver<Readiness>,
     sink: NodeSink,
+    tls: Tls,
 ) -> anyhow::Result<()> {
     let listener = TcpListener::bind(&found[..]).await.with_context(|| cannot_listen(address))?;
     let router = Router::new()
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/health/data", get(data_health));
-    tokio::spawn(crosstap_http::serve(listener, router.with_state(Source { node, readiness, sink })));
+    tokio::spawn(crosstap_http::serve(listener, router.with_state(Source { node, readiness, sink, tls })));
     Ok(())
 }
 
@@ -63,6 +66,7 @@ struct Source {
     node: Handle,
     readiness: watch::Receiver<Readiness>,
     sink: NodeSink,
+    tls: Tls,
 }
 
 impl Source {
@@ -74,6 +78,7 @@ impl Source {
             Readiness::CatchingUp => Err("it is catching up with the cluster's log".into()),
             Readiness::Ready => (tokio::time::timeout(STATUS_TIMEOUT, self.node.status()).await.ok())
                 .flatten()
+                .map(|status| crate::certificates::add_to(status, &self.tls))
                 .ok_or_else(|| "it is starting, or is stalled".into()),
         }
     }
@@ -129,6 +134,7 @@ async fn metrics(State(source): State<Source>) -> impl IntoResponse {
     if let Some(status) = leads {
         page.add_cluster(status);
         page.add_taps(&status.taps);
+        page.add_certificates(&status.certificates);
     }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &page.0).expect("a String takes any text");
@@ -222,6 +228,14 @@ impl Page {
             "How far a wrong clock is ahead, or else 0",
             errors,
         );
+    }
+
+    fn add_certificates(&mut self, certificates: &[CertificateStatus]) {
+        // Of a party's several, the one that is set last counts.
+        let mut certificates = Vec::from_iter(certificates);
+        certificates.sort_by_key(|used| std::cmp::Reverse(used.left_s));
+        let left = certificates.iter().map(|used| (vec![("party", used.party.clone())], used.left_s as f64));
+        self.gauges("cluster_certificate_left_seconds", "The time until a certificate in use expires", left);
     }
 
     fn add_taps(&mut self, taps: &[TapStatus]) {

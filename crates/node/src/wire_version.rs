@@ -3,7 +3,7 @@
 use crosstap_cluster::state::{StoredCommand, StoredState};
 use crosstap_connections::{Answer, Question};
 use crosstap_consensus::RaftMessages;
-use crosstap_net::WIRE_VERSION;
+use crosstap_net::{LinkMessages, WIRE_VERSION};
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_protocol::admin::{AdminReply, AdminRequest};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
@@ -42,6 +42,7 @@ fn sample_item(at: u32) -> Packet {
 fn the_version_ends_in_a_digest_of_every_message() {
     let layouts = [
         layout::<(ToNode, ToTap)>(),
+        layout::<LinkMessages>(),
         layout::<Report>(),
         layout::<(AdminRequest, AdminReply)>(),
         layout::<(Question, Answer)>(),

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::certificates::CertificateStatus;
 use crate::ids::{ObjectId, ShardId};
 use crate::status::Status;
 
@@ -17,6 +18,17 @@ pub enum AdminRequest {
     FreshStatus,
     /// Lets this node found a cluster within the next seconds, if that falls to it. It is answered as `Status` is.
     Found,
+    /// Which certificates this node sees in use. Like `Revoke`, it needs no leader, nor that the node has joined.
+    Certificates,
+    /// Revokes what came before each of these certificates, which are in DER. It is answered as `Certificates` is.
+    Revoke(Vec<Vec<u8>>),
+}
+
+impl AdminRequest {
+    /// Whether the console may ask it.
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Status | Self::FreshStatus | Self::NextSequence | Self::Certificates)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,6 +38,8 @@ pub enum AdminReply {
     Decided(AdminOutcome),
     /// This node cannot help now, for this reason; another may.
     Unavailable(String),
+    /// The node's own is first.
+    Certificates(Vec<CertificateStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,7 +75,7 @@ pub enum Admin {
     Set(SettingsChange),
     /// Starts capture time over once every feed has ended, and declares these taps again. Files may then be fed again.
     ResetTime(Vec<TapSpec>),
-    /// What the leader makes of `RetireTap`: the tap counts as missing up to the capture time of the order.
+    /// As `RetireTapsAt`, for one tap. Only logs of earlier releases hold it.
     RetireTapAt {
         name: String,
         at_us: u64,
@@ -75,6 +89,24 @@ pub enum Admin {
         address: String,
         own_addresses: BTreeMap<String, String>,
     },
+    /// As `RetireTap`, for all of these at one instant, or for none.
+    RetireTaps(Vec<String>),
+    /// What the leader makes of either: the taps count as missing up to the capture time of the order.
+    RetireTapsAt {
+        names: Vec<String>,
+        at_us: u64,
+    },
+}
+
+impl Admin {
+    /// The taps that an operator's order retires, before the leader has dated it.
+    pub fn taps_to_retire(&self) -> &[String] {
+        match self {
+            Admin::RetireTap(name) => std::slice::from_ref(name),
+            Admin::RetireTaps(names) => names,
+            _ => &[],
+        }
+    }
 }
 
 /// New values for some of the settings that can change on a running cluster.

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::certificates::CertificateStatus;
 use crate::ids::{ObjectId, ShardId};
 use crate::messages::{Load, LongStep, SpoolState, TapCounters, Usage};
 use crosstap_timing::SECOND;
@@ -50,6 +51,8 @@ pub struct Status {
     pub sink: Option<String>,
     /// Why that node publishes nothing, if it is not for an outage.
     pub sink_obstacle: Option<String>,
+    /// Those of the node that answered and of its callers. The node's logic knows none, so its driver adds them.
+    pub certificates: Vec<CertificateStatus>,
 }
 
 /// The latest values of the settings that `admin set` changes.
@@ -107,7 +110,11 @@ impl Status {
 
     /// The [`harms`](Self::harms), and what may soon lead to some.
     pub fn warnings(&self) -> Vec<String> {
-        let risks = nonzero([(self.count_taps(TapStatus::has_full_spool), "taps with a full spool")]);
+        let expiring = self.certificates.iter().filter(|used| used.needs_renewal()).count() as u64;
+        let risks = nonzero([
+            (self.count_taps(TapStatus::has_full_spool), "taps with a full spool"),
+            (expiring, "certificates that need renewal"),
+        ]);
         [self.harms(), risks].concat()
     }
 

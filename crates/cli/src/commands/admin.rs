@@ -1,4 +1,4 @@
-//! `crosstap admin`: changes a running cluster's nodes, taps and settings.
+//! `crosstap admin`: changes a running cluster's nodes, taps, settings and certificates.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -53,14 +53,31 @@ enum Action {
     AdmitNode { name: String },
     /// Declare taps. From now on, records are partial while one of them is missing
     AddTap {
-        #[arg(required = true)]
+        #[arg(required_unless_present = "site")]
         names: Vec<String>,
-        /// Their site [default: the configuration's]
+        /// Their site [default: the configuration's]. With no names, all taps that the configuration has there
         #[arg(long)]
         site: Option<String>,
     },
-    /// Remove a tap for good, so that records are no longer partial for it. For maintenance, just stop its agent
-    RetireTap { name: String },
+    /// Remove taps for good, so that records are no longer partial for them. For maintenance, just stop their agents
+    RetireTap {
+        #[arg(required_unless_present = "site")]
+        names: Vec<String>,
+        /// All taps that the cluster has at this site
+        #[arg(long, conflicts_with = "names")]
+        site: Option<String>,
+    },
+    /// Revoke every certificate of these parties that is older than the one in credentials/. Run `init --renew` first
+    Revoke {
+        /// node-NAME, tap-NAME, admin, console, or all
+        #[arg(required = true, value_name = "PARTY", value_delimiter = ',')]
+        parties: Vec<String>,
+        // Ends a stolen key's links at once. Off, since it also stops a node or tap that has not got its renewed file.
+        // Turn it on when a key has leaked. See journal/certificates.md.
+        /// Go ahead although a node or tap may still use an older one
+        #[arg(long)]
+        cut_off: bool,
+    },
     /// Change settings. From then on, the configuration files' values for them are ignored
     #[command(group(clap::ArgGroup::new("settings").required(true).multiple(true)))]
     Set {
@@ -139,14 +156,26 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             client.change(Admin::AdmitNode(name.clone())).await?;
             println!("Node {name} may have shards. Make sure that every tap can reach it.");
         }
-        Action::AddTap { names, site } => {
+        Action::AddTap { mut names, site } => {
+            if let (Some(site), []) = (&site, &names[..]) {
+                let listed = config.taps.iter().map(|tap| (&*tap.name, &*tap.site));
+                names = taps_at(site, listed.collect(), "the configuration")?;
+            }
             let taps = names.iter().map(|name| tap_spec(&config, name, site.as_deref()));
             client.change(Admin::AddTaps(taps.collect::<Result<_, _>>()?)).await?;
             println!("Declared {}.", names.join(", "));
         }
-        Action::RetireTap { name } => {
-            client.change(Admin::RetireTap(name.clone())).await?;
-            println!("Tap {name} is retired.");
+        Action::RetireTap { mut names, site } => {
+            if let Some(site) = &site {
+                let taps = client.status().await?.taps;
+                names =
+                    taps_at(site, taps.iter().map(|tap| (&*tap.name, &*tap.site)).collect(), "the cluster")?;
+            }
+            client.change(Admin::RetireTaps(names.clone())).await?;
+            names.iter().for_each(|name| println!("Tap {name} is retired."));
+        }
+        Action::Revoke { parties, cut_off } => {
+            crate::certificates::revoke(&client, &config, &parties, cut_off).await?
         }
         Action::Set { idle_timeout: idle_timeout_us, resume_window: resume_window_us, max_lag } => {
             client.change(Admin::Set(SettingsChange { idle_timeout_us, resume_window_us, max_lag })).await?;
@@ -195,6 +224,18 @@ async fn move_sink(client: &AdminClient, config: &Config, at: Vec<(String, Strin
     Ok(())
 }
 
+/// The names of those `taps`, each a name and a site, that are at `site`. It fails if `source` has none.
+fn taps_at(site: &str, taps: Vec<(&str, &str)>, source: &str) -> anyhow::Result<Vec<String>> {
+    let sites = Vec::from_iter(BTreeSet::from_iter(taps.iter().map(|&(_, site)| site)));
+    ensure!(!sites.is_empty(), "{source} has no taps");
+    ensure!(
+        sites.contains(&site),
+        "{source} has no tap at site {site}, only at {}",
+        crosstap_config::some_of(&sites)
+    );
+    Ok(taps.into_iter().filter(|&(_, at)| at == site).map(|(name, _)| name.into()).collect())
+}
+
 fn tap_spec(config: &Config, name: &str, site: Option<&str>) -> anyhow::Result<TapSpec> {
     let listed = config.taps.iter().find(|tap| tap.name == name).map(|tap| tap.site.as_str());
     let site = site
@@ -223,9 +264,7 @@ async fn reset_time(client: &AdminClient) -> anyhow::Result<()> {
             names.join(" ")
         );
     }
-    for spec in &specs {
-        client.change(Admin::RetireTap(spec.name.clone())).await?;
-    }
+    client.change(Admin::RetireTaps(specs.iter().map(|spec| spec.name.clone()).collect())).await?;
     println!("Waiting for all records to reach the sink.");
     while let status = client.status().await?
         && !status.finished

@@ -5,8 +5,9 @@ use std::path::PathBuf;
 
 use anstream::println;
 use anyhow::Context;
-use crosstap_config::{Config, FILE_NAME, lopsided_votes};
+use crosstap_config::{Certificate, Config, FILE_NAME, Identity, lopsided_votes};
 use crosstap_net::Tls;
+use crosstap_protocol::certificates::CertificateStatus;
 use humantime::format_duration;
 
 #[derive(clap::Args)]
@@ -44,7 +45,16 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Some(systems) = groups.systems() {
         println!("autonomous-systems {} prefixes", systems.prefixes());
     }
-    println!("credentials      {credentials} of {} are here", config.identities().count());
+    // A cluster need not have the console's.
+    let is_due = |party: &Identity| *party != Identity::Console || config.credentials_path(party).exists();
+    println!(
+        "credentials      {} of {} are here",
+        credentials.len(),
+        config.identities().filter(is_due).count()
+    );
+    if let Some(expiry) = crate::certificates::describe_expiry(&credentials) {
+        println!("expiry           {expiry}");
+    }
     if let Some(risk) = lopsided_votes(config.nodes.iter().map(|node| (&*node.site, node.voter))) {
         println!("VOTES            {risk}");
     }
@@ -73,26 +83,32 @@ pub fn summary(config: &Config) -> String {
     )
 }
 
-/// Checks and counts the credentials that are present. A node or tap has only its own.
-fn check_credentials(config: &Config) -> anyhow::Result<usize> {
+/// Checks and lists the credentials that are present. A node or tap has only its own.
+fn check_credentials(config: &Config) -> anyhow::Result<Vec<CertificateStatus>> {
     let mut first = None;
-    let mut present = 0;
+    let mut present = Vec::new();
     for identity in config.identities() {
         let path = config.credentials_path(&identity);
         if !path.try_exists().with_context(|| path.display().to_string())? {
             continue;
         }
         let credentials = config.credentials(&identity)?;
-        Tls::new(&credentials).with_context(|| path.display().to_string())?;
-        let (first_path, authority) =
-            first.get_or_insert_with(|| (path.clone(), credentials.authority.clone()));
+        let in_file = || path.display().to_string();
+        present.extend(Tls::new(&credentials).with_context(in_file)?.certificates_in_use());
+        let (first_path, authority, tls) = match &first {
+            Some(first) => first,
+            None => {
+                first.insert((path.clone(), credentials.authority.clone(), Tls::open(config, &identity)?))
+            }
+        };
         anyhow::ensure!(
             credentials.authority == *authority,
             "{} and {} belong to different clusters",
             first_path.display(),
             path.display(),
         );
-        present += 1;
+        let certificate = Certificate::parse(&credentials.certificate).with_context(in_file)?;
+        tls.check_valid(&certificate).with_context(in_file)?;
     }
     Ok(present)
 }

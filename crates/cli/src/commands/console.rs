@@ -9,7 +9,7 @@ use anyhow::Context;
 use crosstap_config::Config;
 use crosstap_connections::Surveyor;
 use crosstap_console::{Console, HeaderName, OpenSource, Options, StatusSource};
-use crosstap_net::AdminClient;
+use crosstap_net::{AdminClient, Identity};
 use crosstap_sink::Sink;
 
 #[derive(clap::Args)]
@@ -17,7 +17,7 @@ pub struct Args {
     /// The directory or s3://bucket/prefix that records are exported to [default: the configuration's]
     #[arg(required_unless_present = "config")]
     sink: Option<String>,
-    /// The cluster's configuration file, with the admin credentials beside it, to show nodes, live taps and open connections
+    /// The cluster's configuration file, with the console's credentials beside it, to show nodes, live taps and open connections
     #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG")]
     config: Option<PathBuf>,
     /// Any address but loopback needs a password
@@ -50,13 +50,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             std::fs::read_to_string(&path).with_context(|| format!("password file {}", path.display()))?;
         anyhow::Ok(text.lines().next().unwrap_or_default().to_owned())
     };
+    let client = config.as_ref().map(|config| AdminClient::reader(config, Identity::Console)).transpose()?;
     let console = Console::bind(Options {
         password: args.password_file.map(read_password).transpose()?,
         user_header: args.user_header,
         sink,
         listen: args.listen,
-        status: config.as_ref().map(status_source).transpose()?,
-        open: config.as_ref().map(open_source).transpose()?,
+        status: client.clone().map(status_source),
+        open: client.map(open_source),
     })
     .await?;
     let stop = crate::process::stop_signal()?;
@@ -71,7 +72,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listen = SocketAddr::from(([127, 0, 0, 1], 0));
-    let (status, open) = (Some(status_source(config)?), Some(open_source(config)?));
+    let client = AdminClient::reader(config, Identity::Console)?;
+    let (status, open) = (Some(status_source(client.clone())), Some(open_source(client)));
     let options = Options {
         sink: Sink::open_marked(&config.sink, None)?,
         listen,
@@ -86,21 +88,20 @@ pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
     Ok(url)
 }
 
-fn status_source(config: &Config) -> anyhow::Result<StatusSource> {
-    let client = Arc::new(AdminClient::new(config)?);
-    Ok(Box::new(move || {
+fn status_source(client: AdminClient) -> StatusSource {
+    Box::new(move || {
         let client = client.clone();
         Box::pin(async move {
             let status = client.status_now().await.map_err(|error| format!("{error:#}"))?;
             serde_json::to_value(status.with_warnings()).map_err(|error| error.to_string())
         })
-    }))
+    })
 }
 
-fn open_source(config: &Config) -> anyhow::Result<OpenSource> {
-    let surveyor = Arc::new(Surveyor::new(config)?);
-    Ok(Box::new(move |filter, rows| {
+fn open_source(client: AdminClient) -> OpenSource {
+    let surveyor = Arc::new(Surveyor::new(client));
+    Box::new(move |filter, rows| {
         let surveyor = surveyor.clone();
         Box::pin(async move { surveyor.ask(&filter, rows).await })
-    }))
+    })
 }

@@ -1,4 +1,4 @@
-//! `crosstap init`: a new cluster's configuration and credentials, or credentials for a later member.
+//! `crosstap init`: a new cluster's configuration and credentials, or new credentials for one that exists.
 
 use std::path::{self, PathBuf};
 use std::time::Duration;
@@ -15,7 +15,8 @@ use crate::arguments::{Timeouts, split_site, tap_entry};
 #[command(after_help = "Examples:
   crosstap init cluster --node n1=10.0.1.1:7400@east,n2=10.0.2.1:7400@west,n3=10.0.3.1:7400@north \\
       --tap edge-1@east,edge-2@west --sink s3://records/crosstap
-  crosstap init cluster --issue-tap edge-3")]
+  crosstap init cluster --issue-tap edge-3
+  crosstap init cluster --renew all")]
 pub struct Args {
     /// The directory to write to
     #[arg(default_value = ".")]
@@ -28,13 +29,20 @@ pub struct Args {
     /// Only issue credentials for a later tap of the cluster in DIR
     #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "Settings")]
     issue_tap: Vec<String>,
+    /// Only replace credentials in DIR with new keys: node-NAME, tap-NAME, admin, console, or all
+    #[arg(long, value_name = "PARTY", value_delimiter = ',')]
+    #[arg(conflicts_with_all = ["Settings", "issue_node", "issue_tap"])]
+    renew: Vec<String>,
+    /// How long the new certificates are valid [default: 2years]
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    valid_for: Option<Duration>,
 }
 
 #[derive(clap::Args)]
 struct Settings {
     /// A node. Repeat the option, or separate nodes with commas
     #[arg(long, value_name = "NAME=HOST:PORT[@SITE]", value_delimiter = ',', value_parser = parse_node)]
-    #[arg(required_unless_present_any = ["issue_node", "issue_tap"])]
+    #[arg(required_unless_present_any = ["issue_node", "issue_tap", "renew"])]
     node: Vec<NodeEntry>,
     /// A tap. Repeat the option, or separate taps with commas
     #[arg(long, value_name = "NAME[@SITE]", value_delimiter = ',')]
@@ -80,17 +88,32 @@ struct Settings {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
+    let valid_for = args.valid_for.unwrap_or(crosstap_config::DEFAULT_VALIDITY);
+    if valid_for.as_secs() < crosstap_protocol::certificates::WARNING_S as u64 {
+        tracing::warn!("the new certificates expire in only {}", humantime::format_duration(valid_for));
+    }
+    if !args.renew.is_empty() {
+        for party in crosstap_config::parties_named(&args.dir, &args.renew)? {
+            println!(
+                "Wrote {} for {party}.",
+                crosstap_config::renew(&args.dir, &party, valid_for)?.display()
+            );
+        }
+        println!("Copy each file to its machine, where a running program takes it up.");
+        println!("The earlier keys stay valid until `crosstap admin revoke {}`.", args.renew.join(" "));
+        return Ok(());
+    }
     if args.settings.node.is_empty() {
         let nodes = args.issue_node.into_iter().map(Identity::Node);
         for identity in nodes.chain(args.issue_tap.into_iter().map(Identity::Tap)) {
-            let path = crosstap_config::issue(&args.dir, &identity)?;
+            let path = crosstap_config::issue(&args.dir, &identity, valid_for)?;
             println!("Wrote {} for {identity}.", path.display());
         }
         println!("Copy each file to its machine, and declare the newcomer with `crosstap admin`.");
         return Ok(());
     }
     let config = args.settings.into_config()?;
-    crosstap_config::create(&args.dir, &config)?;
+    crosstap_config::create_valid_for(&args.dir, &config, valid_for)?;
     crosstap_node::mark_existing_sink(&args.dir, &config)?;
     println!("Wrote {}: {}.", args.dir.join(FILE_NAME).display(), super::check::summary(&config));
     println!("Give each machine that file and, beside it, its own file from credentials/. Keep ca/ private.");

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use crosstap_config::Config;
 use crosstap_connections::{Survey, Surveyor};
+use crosstap_net::{AdminClient, Identity};
 use crosstap_report::text::Format;
 use crosstap_report::{By, Kind, Query, StillOpen, report_with_open};
 use crosstap_sink::Sink;
@@ -72,7 +73,7 @@ async fn ask_nodes(args: &Args) -> anyhow::Result<Option<StillOpen>> {
         .query
         .ranked_connections()
         .context("--config goes only with --link and --by client, server or prefix")?;
-    let surveyor = Surveyor::new(&Config::load(path)?)?;
+    let surveyor = Surveyor::new(AdminClient::reader(&Config::load(path)?, Identity::Admin)?);
     Ok(Some(Survey::for_ranking(surveyor.ask(&filter, Survey::RANKED).await)))
 }
 

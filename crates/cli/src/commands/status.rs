@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use crosstap_net::AdminClient;
+use crosstap_net::{AdminClient, Identity};
 use crosstap_protocol::clock::describe_time_ahead;
 use crosstap_protocol::messages::LongStep;
 use crosstap_protocol::status::{
@@ -29,7 +29,7 @@ pub struct Args {
 
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let status = AdminClient::new(&args.config.load()?)?.fresh_status().await?;
+    let status = AdminClient::reader(&args.config.load()?, Identity::Admin)?.fresh_status().await?;
     let mut out = io::stdout().lock();
     if args.json {
         writeln!(out, "{}", serde_json::to_string(&status.with_warnings())?)?;
@@ -129,6 +129,10 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     let staying = status.nodes.iter().filter(|node| node.standing != Membership::Retired);
     if let Some(risk) = crosstap_config::lopsided_votes(staying.map(|node| (&*node.site, node.voter))) {
         writeln!(out, "VOTES      {risk}")?;
+    }
+    if let Some(expiry) = crate::certificates::describe_expiry(&status.certificates) {
+        let is_near = status.certificates.iter().any(|used| used.needs_renewal());
+        writeln!(out, "{:<11}{expiry}", if is_near { "EXPIRY" } else { "expiry" })?;
     }
     match &status.restart_obstacle {
         None => writeln!(out, "restart    safe for any one node")?,

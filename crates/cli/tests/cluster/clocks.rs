@@ -21,13 +21,13 @@ const HOUR_S: i64 = 3600;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A wall clock that differs from the machine's by any number of seconds.
-struct ShiftedClock {
+pub struct ShiftedClock {
     dir: TempDir,
     shift: File,
 }
 
 impl ShiftedClock {
-    fn new(seconds: i64) -> ShiftedClock {
+    pub fn new(seconds: i64) -> ShiftedClock {
         let (dir, source) =
             (TempDir::new().unwrap(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/shifted_clock.c"));
         succeed(Command::new("cc").args(["-shared", "-fPIC", source, "-o", "clock.so"]).current_dir(&dir));
@@ -40,13 +40,13 @@ impl ShiftedClock {
         self.shift.write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
     }
 
-    fn give_to(&self, mut command: Command) -> Command {
+    pub fn give_to(&self, mut command: Command) -> Command {
         let dir = self.dir.path();
         command.env("LD_PRELOAD", dir.join("clock.so")).env("CLOCK_SHIFT", dir.join("shift"));
         command
     }
 
-    fn restart_node(&self, rig: &mut Rig, index: usize) -> Job {
+    pub fn restart_node(&self, rig: &mut Rig, index: usize) -> Job {
         rig.cluster.nodes[index].kill().unwrap();
         let name = &rig.cluster.nodes[index].name;
         let mut command =

@@ -3,6 +3,7 @@
 mod abandoning;
 mod agents;
 mod analyze;
+mod certificates;
 mod clocks;
 mod commands;
 mod connections;
@@ -27,6 +28,7 @@ mod retired_key;
 mod settings;
 mod silences;
 mod sink;
+mod sites;
 mod spans;
 mod tap_order;
 mod tunnels;

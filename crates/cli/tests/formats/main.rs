@@ -173,6 +173,32 @@ fn a_history_is_read() {
 }
 
 #[test]
+fn released_certificates_are_valid_until_they_are_renewed_and_revoked() {
+    for samples in RELEASED.map(Samples::copy) {
+        // One new node on a free port, so that this need not take turns with the stored cluster.
+        let port = crosstap_local::reserve_port().unwrap();
+        let config = format!(
+            "sink = 'new'\n[[node]]\nname = 'n1'\naddress = '{}'\nvoter = true\n",
+            port.local_addr().unwrap()
+        );
+        let dir = samples.0.path();
+        std::fs::write(dir.join("cluster/crosstap.toml"), config).unwrap();
+        std::fs::remove_dir_all(dir.join("cluster/data")).unwrap();
+        std::fs::create_dir(dir.join("cluster/new")).unwrap();
+        let config = crosstap_config::Config::load(&dir.join("cluster")).unwrap();
+        crosstap_node::mark_existing_sink(&config.dir, &config).unwrap();
+        succeed(Command::new("cp").args(["-r", "cluster", "old"]).current_dir(dir));
+        let _node = Job::start(&mut samples.command("node --name n1 --workers 1 --memory 256MiB"));
+        succeed(&mut samples.command("admin found"));
+        succeed(&mut samples.command("init cluster --renew all"));
+        succeed(&mut samples.command("status --config old"));
+        succeed(&mut samples.command("admin revoke all"));
+        fail_with(&mut samples.command("status --config old"), "is revoked");
+        succeed(&mut samples.command("status"));
+    }
+}
+
+#[test]
 fn the_configuration_and_credentials_pass_the_check() {
     for samples in RELEASED.map(Samples::copy) {
         let text = succeed(&mut samples.command("check cluster"));

@@ -11,9 +11,13 @@ const MAX_BACKLOG_US: u64 = 60 * SECOND;
 impl Node {
     /// A retired tap is not waited for from the committed position on, whatever it still holds.
     pub(super) fn backlog_at_risk(&self, admin: &Admin) -> Option<String> {
-        let (Admin::RetireTap(name), cluster) = (admin, &self.cx.cluster) else { return None };
-        let position_us = cluster.highest_position_us();
-        if position_us == 0 || !cluster.taps[usize::from(cluster.tap_named(name)?)].is_live() {
+        let cluster = &self.cx.cluster;
+        let is_live = |name: &&String| {
+            cluster.tap_named(name).is_some_and(|id| cluster.taps[usize::from(id)].is_live())
+        };
+        let (name, position_us) =
+            (admin.taps_to_retire().iter().find(is_live)?, cluster.highest_position_us());
+        if position_us == 0 {
             return None;
         }
         let live = cluster.taps.iter().enumerate().filter(|(_, tap)| tap.is_live());
@@ -33,9 +37,9 @@ impl Node {
 
     /// `admin` as it is to be proposed.
     pub fn dated(&self, admin: Admin) -> Admin {
-        match (admin, self.capture_time_us()) {
-            (Admin::RetireTap(name), Some(at_us)) => Admin::RetireTapAt { name, at_us },
-            (admin, _) => admin,
+        match (admin.taps_to_retire(), self.capture_time_us()) {
+            (names @ [_, ..], Some(at_us)) => Admin::RetireTapsAt { names: names.to_vec(), at_us },
+            _ => admin,
         }
     }
 
@@ -47,7 +51,8 @@ impl Node {
             reports().map(|report| report.loaded_shards + report.unreadable_shards.len()).sum();
         let knows_lag =
             reports().any(|report| report.least_lag_us.is_some()) || tried >= cluster.shards.len();
-        matches!(admin, Admin::RetireTap(_))
+        let retires_taps = !admin.taps_to_retire().is_empty();
+        retires_taps
             && cluster.has_live_tap()
             && !self.lags.is_present_fresh()
             && !(knows_lag && self.clocks.deadline_time_us(now).is_some())

@@ -164,6 +164,7 @@ impl Node {
             restart_obstacle,
             sink: cluster.sink.address(&cluster.member(self.cx.me).spec.name).map(String::from),
             sink_obstacle: self.sink.obstacle().map(String::from),
+            certificates: Vec::new(),
         }
     }
 

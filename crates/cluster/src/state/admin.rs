@@ -67,6 +67,10 @@ impl ClusterState {
             Admin::RetireTap(name) | Admin::RetireTapAt { name, .. } => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
+            Admin::RetireTaps(names) | Admin::RetireTapsAt { names, .. } => {
+                let unknown = names.iter().find(|name| self.tap_named(name).is_none());
+                unknown.map(|name| format!("there is no tap {name}"))
+            }
             Admin::MoveSink { own_addresses, .. } => {
                 let unknown = own_addresses.keys().find(|name| self.node_named(name).is_none());
                 unknown.map(|name| format!("there is no node {name}"))
@@ -124,6 +128,10 @@ impl ClusterState {
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
             Admin::RetireTapAt { name, at_us } => self.retire_tap_at(name, *at_us),
+            Admin::RetireTaps(names) => names.iter().for_each(|name| self.retire_tap(name)),
+            Admin::RetireTapsAt { names, at_us } => {
+                names.iter().for_each(|name| self.retire_tap_at(name, *at_us))
+            }
             Admin::ResumeShards => self.resume_shards(),
             Admin::ResetTime(specs) => {
                 // A file's feed has the same id whenever it is sent. A live agent that may still run stays out.

@@ -1,9 +1,12 @@
+mod renewal;
+
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use crosstap_config::{
-    Config, FILE_NAME, Identity, NodeEntry, TapEntry, check_address, check_name, create, issue,
+    Config, DEFAULT_VALIDITY, FILE_NAME, Identity, NodeEntry, TapEntry, check_address, check_name, create,
+    issue,
 };
 use tempfile::TempDir;
 
@@ -170,12 +173,12 @@ fn secrets_are_private_and_never_overwritten() {
     let dir = TempDir::new().unwrap();
     create(dir.path(), &config("a")).unwrap();
     let tap = Identity::Tap("late".into());
-    let secrets = [issue(dir.path(), &tap).unwrap(), dir.path().join("ca/authority.pem")];
+    let secrets = [issue(dir.path(), &tap, DEFAULT_VALIDITY).unwrap(), dir.path().join("ca/authority.pem")];
     let before = secrets.clone().map(|path| fs::read(path).unwrap());
 
     assert!(create(dir.path(), &config("abc")).unwrap_err().to_string().contains("never overwritten"));
-    assert!(issue(dir.path(), &tap).unwrap_err().to_string().contains("never overwritten"));
-    assert!(issue(dir.path(), &Identity::Tap("../x".into())).is_err());
+    assert!(issue(dir.path(), &tap, DEFAULT_VALIDITY).unwrap_err().to_string().contains("never overwritten"));
+    assert!(issue(dir.path(), &Identity::Tap("../x".into()), DEFAULT_VALIDITY).is_err());
     assert_eq!(secrets.clone().map(|path| fs::read(path).unwrap()), before);
     assert_eq!(secrets.map(|path| fs::metadata(path).unwrap().permissions().mode() & 0o777), [0o600; 2]);
 

@@ -3,6 +3,7 @@
 mod admin;
 mod client;
 mod direct;
+mod trust;
 
 use std::io::{self, ErrorKind};
 
@@ -79,7 +80,7 @@ async fn each_party_is_known_by_its_certificate_and_gets_only_its_own_services()
         let allowed: &[Service] = match identity {
             Identity::Node(_) => &[Raft, Control, Copies],
             Identity::Tap(_) => &[Feed],
-            Identity::Admin => &[Admin, Connections],
+            Identity::Admin | Identity::Console => &[Admin, Connections],
         };
         for service in [Raft, Control, Copies, Feed, Admin, Connections] {
             let (near, far) = meet(&cluster.tls(&identity), &server, service).await;
@@ -111,7 +112,7 @@ async fn another_clusters_peer_is_turned_away() {
 #[tokio::test]
 async fn credentials_issued_later_are_accepted() {
     let cluster = Cluster::new();
-    crosstap_config::issue(&cluster.config.dir, &tap("late")).unwrap();
+    crosstap_config::issue(&cluster.config.dir, &tap("late"), crosstap_config::DEFAULT_VALIDITY).unwrap();
     let (_, far) = meet(&cluster.tls(&tap("late")), &cluster.tls(&node("n1")), Service::Feed).await;
     assert_eq!(far.unwrap().0, tap("late"));
 }

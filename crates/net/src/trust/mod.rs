@@ -1,0 +1,156 @@
+//! Who a party is and whom it believes. Both change while it runs, and all of its links follow.
+
+mod calendar;
+mod files;
+mod keys;
+mod peer;
+mod revocations;
+mod roll;
+
+use std::io::{self, ErrorKind};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Instant;
+
+use anyhow::ensure;
+use calendar::Calendar;
+use crosstap_config::{Certificate, Credentials, Identity};
+use crosstap_protocol::certificates::CertificateStatus;
+pub use files::{Files, REREAD_INTERVAL};
+pub use keys::Keys;
+pub use peer::{End, Herald, Notice, Peer};
+pub use revocations::{Revocations, Scope};
+use roll::Roll;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+pub struct Trust {
+    keys: watch::Sender<Arc<Keys>>,
+    revocations: watch::Sender<Revocations>,
+    calendar: Mutex<Calendar>,
+    callers: Mutex<Roll>,
+}
+
+/// Why a genuine certificate opens no link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    Revoked,
+    Expired,
+    WrongService,
+}
+
+impl Refusal {
+    pub fn of(self, party: &Identity) -> io::Error {
+        denied(match self {
+            Refusal::Revoked => format!("the certificate of {party} is revoked; install its newest file"),
+            Refusal::Expired => format!(
+                "the certificate of {party} has expired; renew it with `crosstap init --renew {}`",
+                party.label()
+            ),
+            Refusal::WrongService => format!("{party} may not use this service"),
+        })
+    }
+}
+
+impl Trust {
+    pub fn new(credentials: &Credentials) -> io::Result<Arc<Trust>> {
+        Ok(Arc::new(Trust {
+            keys: watch::Sender::new(Arc::new(Keys::new(credentials)?)),
+            revocations: watch::Sender::default(),
+            calendar: Mutex::default(),
+            callers: Mutex::default(),
+        }))
+    }
+
+    pub fn keys(&self) -> Arc<Keys> {
+        self.keys.borrow().clone()
+    }
+
+    pub fn revocations(&self) -> Revocations {
+        self.revocations.borrow().clone()
+    }
+
+    /// Uses these credentials from now on, unless they would cut this party off.
+    pub fn take_up(&self, credentials: &Credentials) -> anyhow::Result<()> {
+        let (old, new) = (self.keys(), Keys::new(credentials)?);
+        ensure!(
+            credentials.is_of_same_cluster(&old.credentials) && old.is_genuine(&new.certificate),
+            "it is another cluster's"
+        );
+        ensure!(new.certificate.party == old.certificate.party, "it is another party's");
+        // A tap is not told which of its own certificates are revoked.
+        ensure!(
+            new.certificate.generation > old.certificate.generation,
+            "it is no later than the one in use"
+        );
+        let time_s = self.time_s(&old.certificate.party, clock_s());
+        // One that outlasts the old one is never worse, whatever the clocks say.
+        ensure!(new.certificate.expires_s >= time_s.min(old.certificate.expires_s), "it has expired");
+        self.keys.send_replace(Arc::new(new));
+        Ok(())
+    }
+
+    /// Revokes what came before each of these certificates. If one is not genuine, it revokes nothing.
+    pub fn learn<'a>(&self, successors: impl IntoIterator<Item = &'a Vec<u8>>) -> io::Result<()> {
+        let (keys, known, mut news) = (self.keys(), self.revocations(), Vec::new());
+        for der in successors {
+            match Certificate::parse(der) {
+                Some(successor) if !known.lacks(&successor) => {}
+                Some(successor) if keys.is_genuine(&successor) => news.push(successor),
+                _ => return Err(invalid("a revocation is not from this cluster's authority")),
+            }
+        }
+        self.revocations.send_if_modified(|known| {
+            news.into_iter().fold(false, |has_changed, successor| known.add(successor) | has_changed)
+        });
+        Ok(())
+    }
+
+    /// Whether a peer whose clock reads `peers_clock_s` may have a new link.
+    pub fn judge(&self, peer: &Certificate, peers_clock_s: u64) -> Result<(), Refusal> {
+        if self.revocations.borrow().covers(peer) {
+            return Err(Refusal::Revoked);
+        }
+        if self.time_s(&peer.party, peers_clock_s) > peer.expires_s {
+            return Err(Refusal::Expired);
+        }
+        lock(&self.calendar).handle_clock(&peer.party, peers_clock_s, Instant::now());
+        Ok(())
+    }
+
+    /// This party's own certificate, and then those that its callers use.
+    pub fn in_use(&self) -> Vec<CertificateStatus> {
+        let (own, revocations) = (self.keys().certificate.clone(), self.revocations());
+        let time_s = self.time_s(&own.party, clock_s());
+        let callers = lock(&self.callers).in_use().into_iter();
+        let callers = callers.filter(|(used, _)| *used != own && !revocations.covers(used));
+        let describe = |(certificate, connected): (Certificate, bool)| CertificateStatus {
+            party: certificate.party.label(),
+            generation: certificate.generation,
+            expires_s: certificate.expires_s,
+            left_s: certificate.expires_s as i64 - time_s as i64,
+            connected,
+        };
+        [(own.clone(), true)].into_iter().chain(callers).map(describe).collect()
+    }
+
+    fn time_s(&self, peer: &Identity, peers_clock_s: u64) -> u64 {
+        lock(&self.calendar).time_s(clock_s(), peer, peers_clock_s, Instant::now())
+    }
+}
+
+/// This host's clock, in Unix seconds.
+pub fn clock_s() -> u64 {
+    crosstap_clock::wall_us() / crosstap_timing::SECOND
+}
+
+pub fn denied(message: String) -> io::Error {
+    io::Error::new(ErrorKind::PermissionDenied, message)
+}
+
+pub fn invalid(message: impl ToString) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, message.to_string())
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no panic happens under this lock")
+}

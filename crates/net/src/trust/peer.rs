@@ -1,0 +1,206 @@
+//! Keeps an open link's trust up to date. Between the service's frames, each end sends [`Notice`]s: its [`Herald`]
+//! makes them, and the other end's [`Peer`] takes them.
+
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Instant;
+
+use crosstap_config::{Certificate, Identity};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use super::keys::has_signed;
+use super::{Keys, Refusal, Revocations, Scope, Trust, clock_s, invalid, lock};
+
+/// Keeps a proof from passing for any other signature of the same key.
+const PROOF_CONTEXT: &[u8] = b"crosstap renewed certificate";
+
+#[derive(Serialize, Deserialize)]
+pub enum Notice {
+    /// The sender has a new certificate, so the link outlasts the old one's revocation. The proof is the new key's
+    /// signature of a secret that only this link has, so it is of no use on a link that a stolen old key has opened.
+    Renewed { certificate: Vec<u8>, proof: Vec<u8> },
+    /// Successors, as in [`Revocations`].
+    Revoked(Vec<Vec<u8>>),
+    /// A node's clock, in Unix seconds.
+    Clock(u64),
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum End {
+    Caller,
+    Listener,
+}
+
+/// The far end of one link.
+pub struct Peer {
+    trust: Arc<Trust>,
+    end: End,
+    certificate: Mutex<Arc<Certificate>>,
+    /// Exported from the TLS session. Both ends have the same.
+    link_secret: [u8; 32],
+}
+
+impl Peer {
+    pub fn new(trust: Arc<Trust>, end: End, certificate: Certificate, link_secret: [u8; 32]) -> Arc<Peer> {
+        let peer = Peer { trust, end, certificate: Mutex::new(Arc::new(certificate)), link_secret };
+        peer.enrol();
+        Arc::new(peer)
+    }
+
+    /// Taps and the console only hear of revocations.
+    pub fn may_revoke(&self) -> bool {
+        Scope::of(&self.certificate().party) == Scope::All
+    }
+
+    /// Returns once the certificate that the link rests on is revoked.
+    pub async fn revoked(&self) -> io::Error {
+        _ = self.trust.revocations.subscribe().wait_for(|known| known.covers(&self.certificate())).await;
+        Refusal::Revoked.of(&self.certificate().party)
+    }
+
+    pub fn handle_notice(&self, notice: Notice) -> io::Result<()> {
+        let party = &self.certificate().party;
+        match notice {
+            Notice::Renewed { certificate, proof } => {
+                let renewed = Certificate::parse(&certificate).filter(|renewed| {
+                    renewed.party == *party
+                        && self.trust.keys().is_genuine(renewed)
+                        && has_signed(renewed, &self.challenge(self.end), &proof)
+                });
+                let renewed =
+                    renewed.ok_or_else(|| invalid(format!("{party} did not prove its new certificate")))?;
+                if self.trust.revocations().covers(&renewed) {
+                    return Err(Refusal::Revoked.of(party));
+                }
+                *lock(&self.certificate) = Arc::new(renewed);
+                self.enrol();
+            }
+            Notice::Revoked(successors) if self.may_revoke() => self.trust.learn(&successors)?,
+            Notice::Revoked(_) => return Err(invalid(format!("{party} may not revoke"))),
+            Notice::Clock(clock_s) => lock(&self.trust.calendar).handle_clock(party, clock_s, Instant::now()),
+        }
+        Ok(())
+    }
+
+    pub fn certificate(&self) -> Arc<Certificate> {
+        lock(&self.certificate).clone()
+    }
+
+    /// Only callers are listed, since a link that this party has opened may lie unread with an outdated certificate.
+    fn enrol(&self) {
+        if self.end == End::Caller {
+            lock(&self.trust.callers).handle_shown(&self.certificate());
+        }
+    }
+
+    /// What the party at that end signs to prove a new key.
+    fn challenge(&self, signer: End) -> Vec<u8> {
+        [PROOF_CONTEXT, &[signer as u8], &self.link_secret].concat()
+    }
+}
+
+/// Knows what one link's peer has yet to be told.
+pub struct Herald {
+    challenge: Vec<u8>,
+    /// `None` if this party passes no revocations on.
+    scope: Option<Scope>,
+    keys: watch::Receiver<Arc<Keys>>,
+    revocations: watch::Receiver<Revocations>,
+    told_keys: Arc<Keys>,
+    told_revocations: Revocations,
+}
+
+impl Herald {
+    /// The peer knows of these keys and revocations from the handshake.
+    pub fn new(peer: &Peer, told_keys: Arc<Keys>, told_revocations: Revocations) -> Herald {
+        let own_end = if peer.end == End::Caller { End::Listener } else { End::Caller };
+        let may_revoke = Scope::of(&told_keys.certificate.party) == Scope::All;
+        Herald {
+            challenge: peer.challenge(own_end),
+            scope: may_revoke.then(|| Scope::of(&peer.certificate().party)),
+            keys: peer.trust.keys.subscribe(),
+            revocations: peer.trust.revocations.subscribe(),
+            told_keys,
+            told_revocations,
+        }
+    }
+
+    /// Waits for news. A renewal comes before the revocation that would end the link without it. This is cancel safe.
+    pub async fn next(&mut self) -> Notice {
+        loop {
+            if let Some(notice) = self.poll_renewal().or_else(|| self.poll_revocations()) {
+                return notice;
+            }
+            tokio::select! {
+                Ok(()) = self.keys.changed() => {}
+                Ok(()) = self.revocations.changed() => {}
+                else => std::future::pending().await,
+            }
+        }
+    }
+
+    /// Only nodes tell the time.
+    pub fn clock(&self) -> Option<Notice> {
+        matches!(self.told_keys.certificate.party, Identity::Node(_)).then(|| Notice::Clock(clock_s()))
+    }
+
+    fn poll_renewal(&mut self) -> Option<Notice> {
+        let keys = self.keys.borrow_and_update().clone();
+        if Arc::ptr_eq(&std::mem::replace(&mut self.told_keys, keys.clone()), &keys) {
+            return None;
+        }
+        Some(Notice::Renewed {
+            certificate: keys.certificate.der.clone(),
+            proof: keys.sign(&self.challenge)?,
+        })
+    }
+
+    fn poll_revocations(&mut self) -> Option<Notice> {
+        let known = self.revocations.borrow_and_update().clone();
+        let news = known.since(&self.told_revocations, self.scope?);
+        self.told_revocations = known;
+        (!news.is_empty()).then_some(Notice::Revoked(news))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_config::{Config, DEFAULT_VALIDITY, NodeEntry};
+
+    use super::*;
+
+    #[test]
+    fn a_proof_holds_only_for_its_own_party_link_and_end_and_the_console_revokes_nothing() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = NodeEntry {
+            name: "n".into(),
+            site: "s".into(),
+            address: "a:1".into(),
+            voter: true,
+            metrics: None,
+        };
+        crosstap_config::create(dir.path(), &Config { nodes: vec![node], ..Config::default() }).unwrap();
+        let config = Config::load(dir.path()).unwrap();
+        let trust = Trust::new(&config.credentials(&Identity::Console).unwrap()).unwrap();
+        let peer = |end, link| Peer::new(trust.clone(), end, trust.keys().certificate.clone(), [link; 32]);
+        let [console, admin] = [Identity::Console, Identity::Admin].map(|party| {
+            crosstap_config::renew(dir.path(), &party, DEFAULT_VALIDITY).unwrap();
+            Keys::new(&config.credentials(&party).unwrap()).unwrap()
+        });
+        let is_taken = |keys: &Keys, end, link| {
+            let proof = keys.sign(&peer(end, link).challenge(end)).unwrap();
+            let notice = Notice::Renewed { certificate: keys.certificate.der.clone(), proof };
+            peer(End::Caller, 1).handle_notice(notice).is_ok()
+        };
+        assert!(is_taken(&console, End::Caller, 1));
+        assert!(!is_taken(&console, End::Caller, 2));
+        assert!(!is_taken(&console, End::Listener, 1));
+        assert!(!is_taken(&admin, End::Caller, 1));
+
+        assert!(
+            peer(End::Caller, 1).handle_notice(Notice::Revoked(vec![admin.certificate.der.clone()])).is_err()
+        );
+        assert!(trust.revocations().lacks(&admin.certificate));
+    }
+}
