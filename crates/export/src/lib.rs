@@ -5,23 +5,23 @@
 
 mod address_text;
 mod batches;
+mod bloom;
 pub mod columns;
 mod encode;
 mod exporter;
 mod footer;
 mod labels;
 pub mod layout;
-mod pages;
 mod prefixes;
 mod problem;
-mod reader;
+mod read;
 pub mod summary;
 
 pub use address_text::AddressText;
 pub use exporter::{Chunk, ExportFile, Exporter, seal};
-pub use footer::Footer;
+pub use footer::{Footer, SMALL_FILE_BYTES};
 pub use labels::Labels;
 pub use prefixes::{AutonomousSystems, PrefixError, PrefixGroups, parse_prefix};
 pub use problem::{FormatError, Problem};
-pub use reader::{RecordFile, decode_records};
+pub use read::{Candidate, CellTest, Condition, FileBytes, RecordFile, decode_records};
 pub use summary::{TapHealth, health_file};

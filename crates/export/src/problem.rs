@@ -15,6 +15,9 @@ pub enum FormatError {
     Moved(String),
     #[error("it is a copy or was renamed, since crosstap gives no file such a name")]
     Misnamed,
+    /// A part of it could not be fetched, which says nothing about the file.
+    #[error(transparent)]
+    Unavailable(std::io::Error),
 }
 
 impl FormatError {

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use crosstap_export::layout::{RecordPath, minutes_text};
-use crosstap_export::{FormatError, Labels, Problem, RecordFile, parse_prefix};
+use crosstap_export::{
+    Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
+};
 use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
 use crosstap_sink::{Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -14,7 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ReportError, TimeRange, query};
 
-const FILES_AT_ONCE: usize = 3;
+/// Only their footers are held.
+const FILES_AT_ONCE: usize = 8;
 /// Each may hold 25 MB of records.
 const ROW_GROUPS_AT_ONCE: usize = 8;
 
@@ -144,13 +147,16 @@ impl RecordFilter {
             && self.time.overlaps(
                 if self.active { record.first_seen_us } else { record.last_seen_us }..=record.last_seen_us,
             )
-            && !(self.established
-                && (record.handshake.is_pending() || record.handshake == Handshake::Refused))
-            && self.handshake.is_none_or(|handshake| handshake == record.handshake)
+            && self.passes_handshake(record.handshake)
             && self.path.is_none_or(|path| path == record.path)
             && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
             && (!self.partial || !record.partial_reasons.is_empty())
             && (self.partial_scope.is_none() || self.partial_scope == record.partial_scope())
+    }
+
+    fn passes_handshake(&self, handshake: Handshake) -> bool {
+        !(self.established && (handshake.is_pending() || handshake == Handshake::Refused))
+            && self.handshake.is_none_or(|wanted| wanted == handshake)
     }
 
     /// Whether the filter's link is the one on which the direction lost the most.
@@ -161,16 +167,64 @@ impl RecordFilter {
         })
     }
 
-    fn search(&self, file: &RecordFile, row_group: usize) -> Result<Found, FormatError> {
-        let mut found = Found { is_version_1: file.footer().is_version_1(), ..Found::default() };
-        let hosts = self.endpoints.iter().map(|endpoint| IpNet::from(endpoint.ip().to_canonical()));
-        if let Some(narrowest) =
-            self.addresses.iter().copied().chain(hosts).max_by_key(|prefix| prefix.prefix_len())
-            && !file.has_address(row_group, |address: &IpAddr| narrowest.contains(&address.to_canonical()))?
-        {
-            return Ok(found);
+    /// What the columns of every record that passes must hold. They spare decoding, and [`RecordFilter::passes`] decides.
+    /// Those that are cheap to test come first.
+    fn conditions(&self) -> Vec<Condition> {
+        let mut all = Vec::new();
+        let mut require = |columns: &[&str], test| all.push(Condition::new(columns, test));
+        let word = |word: &str| CellTest::Among(vec![word.to_owned()]);
+        let positive = || CellTest::Between(1..=i64::MAX);
+        let signed = |time_us: u64| i64::try_from(time_us).unwrap_or(i64::MAX);
+        if self.partial || self.partial_scope.is_some() {
+            require(&["partial"], positive());
         }
-        file.decode(row_group, &mut found.labels, |record, labels| {
+        if self.established || self.handshake.is_some() {
+            let wanted = Handshake::ALL.iter().filter(|&&handshake| self.passes_handshake(handshake));
+            require(
+                &["handshake"],
+                CellTest::Among(wanted.map(|handshake| handshake.as_str().into()).collect()),
+            );
+        }
+        if let Some(path) = self.path {
+            require(&["path"], word(path.as_str()));
+        }
+        if let Some(link) = &self.link {
+            // A tap's name may hold the arrow too.
+            let ends = link.match_indices('>').map(|(at, _)| (link[..at].into(), link[at + 1..].into()));
+            let (ups, downs) = ends.unzip();
+            for names in [ups, downs] {
+                require(&["c2s_lost_between", "s2c_lost_between"], CellTest::Among(names));
+            }
+        }
+        if self.retransmitted {
+            require(&["c2s_retransmissions", "s2c_retransmissions"], positive());
+        }
+        if let Some(from_us) = self.time.from_us {
+            require(&["last_seen"], CellTest::Between(signed(from_us)..=i64::MAX));
+        }
+        if let Some(to_us) = self.time.to_us {
+            let column = if self.active { "first_seen" } else { "last_seen" };
+            require(&[column], CellTest::Between(0..=signed(to_us)));
+        }
+        for port in self.endpoints.iter().map(SocketAddr::port).chain(self.port).map(i64::from) {
+            require(&["client_port", "server_port"], CellTest::Between(port..=port));
+        }
+        let taps = ["c2s_taps", "s2c_taps"];
+        for (name, columns) in
+            [(&self.c2s_tap, &taps[..1]), (&self.s2c_tap, &taps[1..]), (&self.tap, &taps[..])]
+        {
+            name.iter().for_each(|name| require(columns, word(name)));
+        }
+        let hosts = self.endpoints.iter().map(|endpoint| IpNet::from(endpoint.ip().to_canonical()));
+        for prefix in hosts.chain(self.addresses.iter().copied()) {
+            require(&["client_ip", "server_ip"], CellTest::Within(prefix));
+        }
+        all
+    }
+
+    fn search(&self, file: &RecordFile, candidate: &Candidate) -> Result<Found, FormatError> {
+        let mut found = Found { is_version_1: file.footer().is_version_1(), ..Found::default() };
+        file.search(candidate, &mut found.labels, |record, labels| {
             if self.passes(&record, labels) {
                 found.records.push(record);
             }
@@ -191,7 +245,7 @@ pub struct Found {
 }
 
 /// A row group to search, or why a file has none.
-type Part = Result<(Arc<RecordFile>, usize), FormatError>;
+type Part = Result<(Arc<RecordFile>, Candidate), FormatError>;
 
 /// Searches file by file, roughly in the order of `last_seen`, and only as far as the stream is read.
 /// Unreadable files are passed over as problems. The last item has the problems of missing files.
@@ -215,30 +269,35 @@ pub(crate) fn search_files(
     order: Order,
 ) -> impl Stream<Item = Result<Found, SinkError>> {
     let walk = RecordWalk::new(sink, filter.last_seen(u64::MAX).minutes(), order);
-    let filter = Arc::new(filter);
-    let open = move |file: RecordPath| async move {
-        let (source, path) = (sink.clone(), file.path.clone());
-        let parts: Vec<Part> = match unattended(async move { source.record_file(&path).await }).await {
-            Ok(records) => {
-                let records = Arc::new(records);
-                (0..records.row_groups()).map(|row_group| Ok((records.clone(), row_group))).collect()
-            }
-            Err(SinkError::Unreadable { cause, .. }) => vec![Err(cause)],
-            Err(error) => return Err(error),
-        };
-        let file = Arc::new(file);
-        Ok(stream::iter(parts).map(move |part| Ok((file.clone(), part))))
+    let (conditions, filter) = (Arc::new(filter.conditions()), Arc::new(filter));
+    let open = move |file: RecordPath| {
+        let (source, path, conditions) = (sink.clone(), file.path.clone(), conditions.clone());
+        let parts = off_thread(move || {
+            let records = Arc::new(source.record_file_in_parts(&path)?);
+            let candidates = records.candidates(&conditions)?.into_iter();
+            Ok(Vec::from_iter(candidates.map(|candidate| Ok((records.clone(), candidate)))))
+        });
+        async move {
+            let parts: Vec<Part> = parts.await.unwrap_or_else(|cause| vec![Err(cause)]);
+            let file = Arc::new(file);
+            Ok(stream::iter(parts).map(move |part| Ok((file.clone(), part))))
+        }
     };
     let search = move |(file, part): (Arc<RecordPath>, Part)| {
         let filter = filter.clone();
         let found =
-            off_thread(move || part.and_then(|(records, row_group)| filter.search(&records, row_group)));
+            off_thread(move || part.and_then(|(records, candidate)| filter.search(&records, &candidate)));
         async move {
-            Ok(found.await.unwrap_or_else(|cause| {
-                let text =
-                    format!("{cause}. Its records of {} are left out", minutes_text(file.minutes.clone()));
-                Found { problems: vec![sink.problem(&file.path, text)], ..Found::default() }
-            }))
+            match found.await.map_err(|cause| sink.unreadable(&file.path, cause)) {
+                Err(SinkError::Unreadable { cause, .. }) => {
+                    let minutes = minutes_text(file.minutes.clone());
+                    let text = format!("{cause}. Its records of {minutes} are left out");
+                    Ok(Found { problems: vec![sink.problem(&file.path, text)], ..Found::default() })
+                }
+                // It has gone since it was listed. The audit at the end tells whether it has expired or is missing.
+                Err(error) if error.is_not_found() => Ok(Found::default()),
+                outcome => outcome,
+            }
         }
     };
     let files = stream::try_unfold(walk, |mut walk| {

@@ -21,6 +21,7 @@ type Faults = Box<dyn FnMut(&str, &str) -> Option<S3Fault> + Send>;
 struct State {
     objects: BTreeMap<String, Vec<u8>>,
     faults: Faults,
+    served_bytes: usize,
 }
 
 /// Serves one bucket on loopback for as long as the process lives. It has no DeleteObjects.
@@ -34,7 +35,11 @@ impl S3Mock {
 
     pub fn start() -> S3Mock {
         let listener = TcpListener::bind("127.0.0.1:0").expect("a free port");
-        let state = Arc::new(Mutex::new(State { objects: BTreeMap::new(), faults: Box::new(|_, _| None) }));
+        let state = Arc::new(Mutex::new(State {
+            objects: BTreeMap::new(),
+            faults: Box::new(|_, _| None),
+            served_bytes: 0,
+        }));
         let mock = S3Mock { address: listener.local_addr().expect("it is bound"), state: state.clone() };
         std::thread::spawn(move || {
             for stream in listener.incoming().flatten() {
@@ -63,6 +68,11 @@ impl S3Mock {
         self.state.lock().unwrap().objects.insert(key.to_owned(), bytes.to_vec());
     }
 
+    /// The size of all answers' bodies so far.
+    pub fn served_bytes(&self) -> usize {
+        self.state.lock().unwrap().served_bytes
+    }
+
     pub fn keys(&self) -> Vec<String> {
         self.state.lock().unwrap().objects.keys().cloned().collect()
     }
@@ -83,7 +93,7 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
 
     let fault = (state.lock().unwrap().faults)(method, key);
     let only_creates = head.iter().any(|line| line == "if-none-match: *");
-    let (status, body) = match fault {
+    let (mut status, mut body) = match fault {
         Some(S3Fault::Hang) => return reader.read_to_end(&mut body).map(drop),
         Some(S3Fault::Status(status)) => (status, Vec::new()),
         _ => match &mut state.lock().unwrap().objects {
@@ -91,8 +101,17 @@ fn serve(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
             objects => answer(objects, method, key, query, body),
         },
     };
+    let range = head.iter().find_map(|line| line.strip_prefix("range: bytes=")?.split_once('-'));
+    let mut content_range = String::new();
+    if let Some((first, last)) = range.filter(|_| status == 200 && !body.is_empty()) {
+        let (size, last) = (body.len(), last.parse().unwrap_or(body.len()));
+        let range = first.parse().map_or(size.saturating_sub(last)..size, |first| first..size.min(last + 1));
+        content_range = format!("Content-Range: bytes {}-{}/{size}\r\n", range.start, range.end - 1);
+        (status, body) = body.get(range).map_or((416, Vec::new()), |part| (206, part.to_vec()));
+    }
+    state.lock().unwrap().served_bytes += if method == "HEAD" { 0 } else { body.len() };
     let head = format!(
-        "HTTP/1.1 {status} -\r\nConnection: close\r\nETag: \"x\"\r\n\
+        "HTTP/1.1 {status} -\r\nConnection: close\r\nETag: \"x\"\r\n{content_range}\
          Last-Modified: Thu, 01 Jan 2026 00:00:00 GMT\r\nContent-Length: {}\r\n\r\n",
         body.len()
     );

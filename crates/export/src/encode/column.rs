@@ -4,8 +4,10 @@ use std::net::IpAddr;
 
 use bytes::Bytes;
 use parquet::basic::{CompressionCodec, Encoding};
+use parquet::bloom_filter::Sbbf;
 use parquet::column::page::{CompressedPage, Page, PageWriter};
-use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::file::metadata::{ColumnChunkMetaData, OffsetIndexBuilder};
+use parquet::file::page_index::offset_index::OffsetIndexMetaData;
 use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
@@ -13,12 +15,29 @@ use parquet::schema::types::ColumnDescPtr;
 use super::row_group::Scratch;
 use super::{address, bits, file::IN_MEMORY};
 use crate::Labels;
+use crate::bloom::{self, FilterBuilder};
 use crate::columns::Kind;
 
 /// The staged form of a null. No number that a record holds comes near it.
 pub const NULL: i64 = i64::MIN;
 /// In place of the repeated cell, once cells differ.
 pub const VARYING: i64 = i64::MIN + 1;
+
+/// What describes a column's encoded pages.
+pub struct ColumnChunk {
+    pub metadata: ColumnChunkMetaData,
+    pub offset_index: OffsetIndexMetaData,
+    /// Only addresses have one.
+    pub bloom_filter: Option<Sbbf>,
+}
+
+impl ColumnChunk {
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + size_of_val(&self.offset_index.page_locations()[..])
+            + self.bloom_filter.as_ref().map_or(0, bloom::memory_bytes)
+    }
+}
 
 /// Stages the cells of one page, and keeps the finished pages.
 ///
@@ -34,7 +53,9 @@ pub struct ColumnBuilder {
     words: Vec<u16>,
     addresses: Vec<IpAddr>,
     dictionary: Dictionary,
-    pages: Vec<CompressedPage>,
+    bloom_filter: FilterBuilder,
+    /// Each with its number of rows.
+    pages: Vec<(CompressedPage, usize)>,
     bounds: Option<(i64, i64)>,
     /// Not counted for lists.
     nulls: usize,
@@ -50,6 +71,7 @@ impl ColumnBuilder {
             words: Vec::new(),
             addresses: Vec::new(),
             dictionary: Dictionary::default(),
+            bloom_filter: FilterBuilder::default(),
             pages: Vec::new(),
             bounds: None,
             nulls: 0,
@@ -86,8 +108,9 @@ impl ColumnBuilder {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let pages: usize = self.pages.iter().map(|page| page.compressed_size() + size_of_val(page)).sum();
+        let pages: usize = self.pages.iter().map(|page| page.0.compressed_size() + size_of_val(page)).sum();
         pages
+            + self.bloom_filter.memory_bytes()
             + self.cells.capacity() * 8
             + self.words.capacity() * 2
             + self.addresses.capacity() * size_of::<IpAddr>()
@@ -107,7 +130,8 @@ impl ColumnBuilder {
         if self.kind == Kind::Address {
             if !self.addresses.is_empty() {
                 let (stored, size) = address::page(&self.addresses);
-                self.add_stored_page(stored, size, self.addresses.len());
+                self.add_stored_page(stored, size, self.addresses.len(), self.addresses.len());
+                self.bloom_filter.add(&self.addresses);
             }
             return self.addresses.clear();
         }
@@ -121,12 +145,13 @@ impl ColumnBuilder {
         self.written = rows;
         let Some(&last) = self.cells.last() else { return };
         self.repeated = last;
-        let mut body = Vec::with_capacity(5 * self.cells.len());
+        let page_rows = self.cells.len();
+        let mut body = Vec::with_capacity(5 * page_rows);
         let values = match self.kind {
             Kind::List(_) => self.encode_lists(&mut body, scratch),
             _ => self.encode_scalars(&mut body, scratch),
         };
-        self.add_page(body, values);
+        self.add_page(body, values, page_rows);
         self.cells.clear();
         self.words.clear();
     }
@@ -160,7 +185,7 @@ impl ColumnBuilder {
             }
             Kind::Word(_) | Kind::List(_) => self.dictionary.append_indexes(&mut body, &mut []),
         }
-        self.add_page(body, count);
+        self.add_page(body, count, count);
     }
 
     fn encode_scalars(&mut self, body: &mut Vec<u8>, scratch: &mut Scratch) -> usize {
@@ -248,12 +273,12 @@ impl ColumnBuilder {
         }
     }
 
-    fn add_page(&mut self, body: Vec<u8>, values: usize) {
+    fn add_page(&mut self, body: Vec<u8>, values: usize, rows: usize) {
         let size = body.len();
-        self.add_stored_page(body, size, values);
+        self.add_stored_page(body, size, values, rows);
     }
 
-    fn add_stored_page(&mut self, stored: Vec<u8>, size: usize, values: usize) {
+    fn add_stored_page(&mut self, stored: Vec<u8>, size: usize, values: usize, rows: usize) {
         let page = Page::DataPage {
             buf: stored.into_boxed_slice().into(),
             num_values: values as u32,
@@ -262,7 +287,7 @@ impl ColumnBuilder {
             rep_level_encoding: Encoding::RLE,
             statistics: None,
         };
-        self.pages.push(CompressedPage::new(page, size));
+        self.pages.push((CompressedPage::new(page, size), rows));
     }
 
     /// Encodes all its `rows`, and frees the room for staging. Returns about how many bytes it will write.
@@ -272,7 +297,8 @@ impl ColumnBuilder {
         self.encode(rows, scratch);
         (self.cells, self.words, self.addresses) = Default::default();
         let small_parts = self.pages.len() + 1 + self.dictionary.words.len();
-        self.pages.iter().map(CompressedPage::compressed_size).sum::<usize>() + small_parts * SMALL_PART_BYTES
+        self.pages.iter().map(|(page, _)| page.compressed_size()).sum::<usize>()
+            + small_parts * SMALL_PART_BYTES
     }
 
     /// Writes the encoded pages to `out` as one column chunk.
@@ -281,7 +307,7 @@ impl ColumnBuilder {
         descriptor: ColumnDescPtr,
         labels: &Labels,
         out: &mut TrackedWrite<Vec<u8>>,
-    ) -> ColumnChunkMetaData {
+    ) -> ColumnChunk {
         let start = out.bytes_written() as i64;
         let mut encodings = vec![Encoding::RLE, self.encoding()];
         let (mut values, mut size, mut data_start, mut dictionary_start) = (0, 0, start, None);
@@ -294,8 +320,11 @@ impl ColumnBuilder {
             dictionary_start = Some(start);
             encodings.push(Encoding::PLAIN);
         }
-        for page in self.pages {
+        let mut offset_index = OffsetIndexBuilder::new();
+        for (page, rows) in self.pages {
             let written = writer.write_page(page).expect(IN_MEMORY);
+            offset_index.append_offset_and_size(written.offset as i64, written.bytes_written as i32);
+            offset_index.append_row_count(rows as i64);
             size += written.uncompressed_size;
             values += i64::from(written.num_values);
         }
@@ -314,7 +343,11 @@ impl ColumnBuilder {
             metadata =
                 metadata.set_statistics(Statistics::int64(Some(least), Some(most), None, nulls, false));
         }
-        metadata.build().expect(IN_MEMORY)
+        ColumnChunk {
+            metadata: metadata.build().expect(IN_MEMORY),
+            offset_index: offset_index.build(),
+            bloom_filter: self.bloom_filter.finish(),
+        }
     }
 }
 

@@ -5,14 +5,15 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use parquet::column::writer::ColumnCloseResult;
 use parquet::errors::ParquetError;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{BloomFilterPosition, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::SchemaDescriptor;
 
 use super::RowGroup;
+use super::column::ColumnChunk;
 use crate::columns::{COLUMNS, Column, Kind};
-use crate::footer;
+use crate::footer::{self, SMALL_FILE_BYTES};
 
 pub const IN_MEMORY: &str = "writing well-formed pages to memory cannot fail";
 
@@ -38,30 +39,33 @@ pub fn write_file(path: &str, minutes: &[u64], row_groups: Vec<RowGroup>) -> Byt
 }
 
 fn try_write_file(path: &str, minutes: &[u64], row_groups: Vec<RowGroup>) -> Result<Vec<u8>, ParquetError> {
-    let key_values = footer::key_values(path, minutes);
-    let properties = WriterProperties::builder().set_key_value_metadata(Some(key_values)).build();
+    let page_bytes: usize = row_groups.iter().map(|row_group| row_group.bytes.len()).sum();
+    let is_indexed = page_bytes as u64 > SMALL_FILE_BYTES;
+    let properties = WriterProperties::builder()
+        .set_key_value_metadata(Some(footer::key_values(path, minutes, is_indexed)))
+        .set_bloom_filter_position(BloomFilterPosition::End)
+        .build();
     let mut checksums = Vec::new();
     let out = Vec::with_capacity(row_groups.iter().map(RowGroup::memory_bytes).sum());
     let mut file = SerializedFileWriter::new(out, SCHEMA.root_schema_ptr(), Arc::new(properties))?;
     for RowGroup { rows, bytes, columns } in row_groups {
         let mut row_group = file.next_row_group()?;
-        for metadata in columns {
+        for ColumnChunk { metadata, offset_index, bloom_filter } in columns {
             let (start, length) = metadata.byte_range();
             checksums.push(crc32fast::hash(&bytes[start as usize..][..length as usize]));
             let column = ColumnCloseResult {
                 bytes_written: metadata.compressed_size() as u64,
                 rows_written: rows as u64,
                 metadata,
-                bloom_filter: None,
+                bloom_filter: bloom_filter.filter(|_| is_indexed),
                 column_index: None,
-                offset_index: None,
+                offset_index: is_indexed.then_some(offset_index),
             };
             row_group.append_column(&bytes, column)?;
         }
         row_group.close()?;
     }
-    let footer_start = file.bytes_written();
     let mut file = file.into_inner()?;
-    footer::insert_checksums(&mut file, footer_start, &checksums);
+    footer::insert_checksums(&mut file, &checksums, is_indexed);
     Ok(file)
 }

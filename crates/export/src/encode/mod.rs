@@ -4,11 +4,12 @@
 //! So the bodies of pages are encoded here, and the `parquet` crate writes page headers and the footer.
 
 mod address;
-mod bits;
+pub mod bits;
 mod column;
 mod file;
 mod huffman;
 mod row_group;
 
+pub use column::NULL;
 pub use file::{SCHEMA, write_file};
-pub use row_group::{RowGroup, RowGroupBuilder, Scratch};
+pub use row_group::{PAGE_ROWS, RowGroup, RowGroupBuilder, Scratch};

@@ -6,28 +6,28 @@ use std::net::IpAddr;
 use bytes::Bytes;
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Record};
-use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::writer::TrackedWrite;
 
-use super::column::{ColumnBuilder, NULL, VARYING};
+use super::column::{ColumnBuilder, ColumnChunk, NULL, VARYING};
 use super::file::{IN_MEMORY, SCHEMA};
 use crate::Labels;
 use crate::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
 
 /// Bounds the staged cells, at 8 bytes each, to about a megabyte.
-const PAGE_ROWS: usize = 2048;
-const ROW_GROUP_ROWS: usize = 32 * PAGE_ROWS;
+pub const PAGE_ROWS: usize = 2048;
+/// So many rows get 11.6 bits each in a Bloom filter of 64 KiB. With 65,536 they would get 8 or 16.
+const ROW_GROUP_ROWS: usize = 22 * PAGE_ROWS;
 
 /// An encoded row group, whose offsets count from the start of `bytes`.
 pub struct RowGroup {
     pub rows: usize,
     pub bytes: Bytes,
-    pub columns: Vec<ColumnChunkMetaData>,
+    pub columns: Vec<ColumnChunk>,
 }
 
 impl RowGroup {
     pub fn memory_bytes(&self) -> usize {
-        self.bytes.len() + size_of_val(&self.columns[..])
+        self.bytes.len() + self.columns.iter().map(ColumnChunk::memory_bytes).sum::<usize>()
     }
 }
 

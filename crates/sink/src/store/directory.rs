@@ -6,7 +6,7 @@
 
 use std::fs::{File, TryLockError};
 use std::hash::{BuildHasher, RandomState};
-use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
@@ -145,14 +145,14 @@ impl Directory {
     }
 
     pub fn get(&self, path: &str) -> io::Result<Vec<u8>> {
-        self.get_tail(path, u64::MAX)
+        let mut bytes = Vec::new();
+        self.file(path)?.read_to_end(&mut bytes)?;
+        Ok(bytes)
     }
 
-    pub fn get_tail(&self, path: &str, length: u64) -> io::Result<Vec<u8>> {
-        let (mut file, mut bytes) = (open_file(self.open()?, path)?, Vec::new());
-        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(length)))?;
-        file.read_to_end(&mut bytes)?;
-        Ok(bytes)
+    /// Opens it for reading.
+    pub fn file(&self, path: &str) -> io::Result<File> {
+        open_file(self.open()?, path)
     }
 
     pub fn set_modified(&self, path: &str, time: SystemTime) -> io::Result<()> {

@@ -1,6 +1,7 @@
 //! The directory or S3 prefix that holds exported files.
 
 mod directory;
+mod parts;
 mod s3;
 
 use std::io;
@@ -12,6 +13,7 @@ use bytes::Bytes;
 use directory::Directory;
 pub use directory::Fingerprint;
 use futures::{StreamExt, TryStreamExt, stream};
+pub use parts::FileParts;
 use s3::Bucket;
 use tokio::time::timeout;
 
@@ -267,15 +269,9 @@ impl Sink {
         self.describe("read", path, outcome)
     }
 
-    /// The file's last bytes, or all of a shorter file.
-    pub(crate) async fn get_tail(&self, path: &str, length: u64) -> Result<Bytes, SinkError> {
-        let outcome = match &self.store {
-            Store::Directory(dir) => {
-                on_disk(dir, path, move |dir, path| dir.get_tail(path, length)).await.map(Bytes::from)
-            }
-            Store::S3(bucket) => bucket.get_tail(path, length).await,
-        };
-        self.describe("read", path, outcome)
+    /// Opens a file to read parts of it, and fetches its last `tail_bytes`. It blocks, so call it [`off_thread`].
+    pub(crate) fn open_parts(&self, path: &str, tail_bytes: u64) -> io::Result<FileParts> {
+        FileParts::open(&self.store, path, tail_bytes)
     }
 
     /// When the file was written, by the store's clock.
@@ -325,9 +321,13 @@ impl Sink {
         Problem { location: self.location(path), text: text.to_string() }
     }
 
-    /// The error for a file that was fetched but makes no sense.
+    /// The error for a file that could not be decoded.
     pub fn unreadable(&self, path: &str, cause: FormatError) -> SinkError {
-        SinkError::Unreadable { location: self.location(path), cause }
+        let location = self.location(path);
+        match cause {
+            FormatError::Unavailable(cause) => SinkError::Request { action: "read", location, cause },
+            cause => SinkError::Unreadable { location, cause },
+        }
     }
 
     /// A path as users know it.

@@ -5,6 +5,7 @@ mod credentials;
 
 use std::error::Error;
 use std::io;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -118,9 +119,29 @@ impl Bucket {
         Ok(self.reader.get(&parse(path)?).await?.bytes().await?)
     }
 
-    pub async fn get_tail(&self, path: &str, length: u64) -> io::Result<Bytes> {
+    /// The file's last bytes, or all of a shorter file, and its size.
+    pub async fn get_tail(&self, path: &str, length: u64) -> io::Result<(Bytes, u64)> {
         let options = GetOptions::new().with_range(Some(GetRange::Suffix(length)));
-        Ok(self.reader.get_opts(&parse(path)?, options).await?.bytes().await?)
+        match self.reader.get_opts(&parse(path)?, options).await {
+            Ok(answer) => {
+                let size = answer.meta.size;
+                Ok((answer.bytes().await?, size))
+            }
+            // An empty file has no range to give.
+            Err(_) if self.is_empty(&parse(path)?).await => Ok((Bytes::new(), 0)),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Asks through the writer, which gives up soon on a store that is away.
+    async fn is_empty(&self, path: &Path) -> bool {
+        within(CONNECT_TIMEOUT, self.writer.head(path)).await.is_ok_and(|file| file.size == 0)
+    }
+
+    pub async fn get_range(&self, path: &str, range: Range<u64>) -> io::Result<Bytes> {
+        let length = range.end - range.start;
+        let bytes = self.reader.get_range(&parse(path)?, range).await?;
+        if bytes.len() as u64 == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
     }
 
     pub async fn modified(&self, path: &str) -> io::Result<SystemTime> {

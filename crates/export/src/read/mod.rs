@@ -1,0 +1,248 @@
+//! Reads record files back, and of a look-up's files only the parts that it needs.
+//!
+//! A search narrows in three steps. Statistics and Bloom filters rule out row groups. In the rest, the columns that the
+//! [`Condition`]s name pick rows. Only the pages that hold those rows are then fetched and decoded.
+
+mod bits;
+mod column;
+mod condition;
+mod fetch;
+mod page;
+
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use crosstap_record::{Record, Taps};
+use parquet::file::metadata::ColumnChunkMetaData;
+
+use self::column::{ColumnReader, bad_value};
+pub use self::condition::{CellTest, Condition};
+pub use self::fetch::FileBytes;
+use crate::footer::{Footer, Sectors};
+use crate::{FormatError, Labels, bloom, columns};
+
+/// Far above the rows of any row group.
+const MAX_ROWS: usize = 1 << 19;
+
+/// Calls `each` with every record in the file. Tap ids follow `labels`, which gains the taps that it lacks.
+pub fn decode_records(file: Bytes, labels: &mut Labels, each: impl FnMut(Record)) -> Result<(), FormatError> {
+    RecordFile::open(file)?.decode_all(labels, each)
+}
+
+/// A record file whose row groups can be decoded one by one, on any thread.
+pub struct RecordFile {
+    bytes: Box<dyn FileBytes>,
+    footer: Footer,
+    /// `None` in a file without Bloom filters and offset indexes.
+    sectors: Option<Sectors>,
+}
+
+/// A row group that may hold what is sought.
+pub struct Candidate {
+    row_group: usize,
+    /// What is left to test, each in the columns that can still pass.
+    conditions: Vec<Condition>,
+}
+
+impl RecordFile {
+    pub fn open(bytes: Bytes) -> Result<RecordFile, FormatError> {
+        Ok(RecordFile::with_footer(Footer::parse(&bytes)?, bytes))
+    }
+
+    /// A file whose parts are fetched as they are needed.
+    pub fn with_footer(footer: Footer, bytes: impl FileBytes + 'static) -> RecordFile {
+        RecordFile { sectors: footer.sectors(bytes.size()), bytes: Box::new(bytes), footer }
+    }
+
+    pub fn footer(&self) -> &Footer {
+        &self.footer
+    }
+
+    pub fn row_groups(&self) -> usize {
+        self.footer.metadata.num_row_groups()
+    }
+
+    pub fn decode_all(&self, labels: &mut Labels, mut each: impl FnMut(Record)) -> Result<(), FormatError> {
+        (0..self.row_groups()).try_for_each(|index| self.decode(index, labels, |record, _| each(record)))
+    }
+
+    pub fn decode(
+        &self,
+        row_group: usize,
+        labels: &mut Labels,
+        each: impl FnMut(Record, &Labels),
+    ) -> Result<(), FormatError> {
+        self.search(&Candidate { row_group, conditions: Vec::new() }, labels, each)
+    }
+
+    /// The row groups in which a row may meet all `conditions`.
+    pub fn candidates(&self, conditions: &[Condition]) -> Result<Vec<Candidate>, FormatError> {
+        let mut candidates = Vec::from_iter((0..self.row_groups()).map(|row_group| {
+            let mut conditions = conditions.to_vec();
+            conditions.retain_mut(|condition| self.apply_statistics(row_group, condition));
+            Candidate { row_group, conditions }
+        }));
+        candidates.retain(Candidate::can_pass);
+        match self.sectors {
+            // Reading everything is how users check a file, and other readers trust its indexes.
+            Some(sectors) if conditions.is_empty() => self.check_indexes(sectors)?,
+            Some(sectors) => self.apply_bloom_filters(sectors, &mut candidates)?,
+            None => {}
+        }
+        candidates.retain(Candidate::can_pass);
+        Ok(candidates)
+    }
+
+    /// Calls `each` with the candidate's records that meet the conditions, in the file's order.
+    pub fn search(
+        &self,
+        candidate: &Candidate,
+        labels: &mut Labels,
+        each: impl FnMut(Record, &Labels),
+    ) -> Result<(), FormatError> {
+        let search = || {
+            let mut rows = Vec::from_iter(0..self.rows(candidate.row_group)?);
+            for condition in &candidate.conditions {
+                self.keep_passing(candidate.row_group, condition, &mut rows, labels)?;
+                if rows.is_empty() {
+                    return Ok(());
+                }
+            }
+            self.assemble(candidate.row_group, &rows, labels, each)
+        };
+        // The library panics on some damage that a version 1 file has no checksum to reveal.
+        crosstap_panic::contain(search).map_err(FormatError::Damaged)?
+    }
+
+    /// Drops the columns in which no row passes. Returns false if every row does.
+    fn apply_statistics(&self, row_group: usize, condition: &mut Condition) -> bool {
+        let mut columns = std::mem::take(&mut condition.columns);
+        let verdict = |&column: &usize| condition.verdict(self.chunk(row_group, column));
+        let all_pass = columns.iter().any(|column| verdict(column) == Some(true));
+        columns.retain(|column| verdict(column).is_none());
+        condition.columns = columns;
+        !all_pass
+    }
+
+    /// Drops the columns that lack the address sought. The blocks of all filters are fetched at once.
+    fn apply_bloom_filters(&self, sectors: Sectors, candidates: &mut [Candidate]) -> Result<(), FormatError> {
+        let mut questions = Vec::new();
+        for Candidate { row_group, conditions } in candidates {
+            for condition in conditions {
+                questions
+                    .extend(condition.address().map(|address| (*row_group, address, &mut condition.columns)));
+            }
+        }
+        let block = |row_group, column, address: &_| bloom::block_of(self.chunk(row_group, column), address);
+        let blocks = questions.iter().flat_map(|(row_group, address, columns)| {
+            columns.iter().filter_map(|&column| block(*row_group, column, address))
+        });
+        let fetched = self.fetch_checked(sectors, &Vec::from_iter(blocks))?;
+        for (row_group, address, columns) in questions {
+            columns.retain(|&column| {
+                block(row_group, column, &address)
+                    .is_none_or(|block| bloom::may_hold(&fetched.get(&block), &address))
+            });
+        }
+        Ok(())
+    }
+
+    /// They lie after the last row group, from the first Bloom filter on.
+    fn check_indexes(&self, sectors: Sectors) -> Result<(), FormatError> {
+        let chunks = self.footer.metadata.row_groups().iter().flat_map(|row_group| row_group.columns());
+        let start = chunks.filter_map(ColumnChunkMetaData::bloom_filter_offset).min();
+        self.fetch_checked(sectors, start.map(|start| start as u64..sectors.end()).as_slice()).map(drop)
+    }
+
+    fn keep_passing(
+        &self,
+        row_group: usize,
+        condition: &Condition,
+        rows: &mut Vec<usize>,
+        labels: &mut Labels,
+    ) -> Result<(), FormatError> {
+        let mut passed = vec![false; rows.len()];
+        let readers = self.column_readers(row_group, &condition.columns, rows, labels)?;
+        for (&column, reader) in condition.columns.iter().zip(readers) {
+            condition.mark(column, reader, rows, &mut passed, labels)?;
+        }
+        let mut passed = passed.into_iter();
+        rows.retain(|_| passed.next() == Some(true));
+        Ok(())
+    }
+
+    fn assemble(
+        &self,
+        row_group: usize,
+        rows: &[usize],
+        labels: &mut Labels,
+        mut each: impl FnMut(Record, &Labels),
+    ) -> Result<(), FormatError> {
+        let columns = Vec::from_iter(0..self.footer.columns());
+        let mut readers = self.column_readers(row_group, &columns, rows, labels)?;
+        // Before this row, no column needs another page.
+        let mut decoded_end = 0;
+        for &row in rows {
+            if row >= decoded_end {
+                let mut pages = readers.iter_mut().map(|reader| reader.seek(row));
+                decoded_end = pages.try_fold(usize::MAX, |end, page| page.map(|rows| rows.end.min(end)))?;
+            }
+            let mut cells = RowCells { readers: readers.iter(), row, is_sound: true };
+            let record = columns::assemble(&mut cells);
+            if !cells.is_sound {
+                return Err(bad_value());
+            }
+            each(record, labels);
+        }
+        Ok(())
+    }
+
+    fn rows(&self, row_group: usize) -> Result<usize, FormatError> {
+        let rows = usize::try_from(self.footer.metadata.row_group(row_group).num_rows());
+        rows.ok().filter(|&rows| rows <= MAX_ROWS).ok_or_else(bad_value)
+    }
+
+    fn chunk(&self, row_group: usize, column: usize) -> &ColumnChunkMetaData {
+        self.footer.metadata.row_group(row_group).column(column)
+    }
+}
+
+impl Candidate {
+    fn can_pass(&self) -> bool {
+        self.conditions.iter().all(|condition| !condition.columns.is_empty())
+    }
+}
+
+struct RowCells<'a> {
+    readers: std::slice::Iter<'a, ColumnReader>,
+    row: usize,
+    /// False once a text was no address.
+    is_sound: bool,
+}
+
+impl columns::Row for RowCells<'_> {
+    #[inline(always)]
+    fn address(&mut self) -> IpAddr {
+        let (cells, row) = self.readers.next().expect(IN_EVERY_VERSION).at(self.row);
+        let address = condition::parse_address(cells.address_text(row));
+        self.is_sound &= address.is_some();
+        address.unwrap_or(IpAddr::from([0; 4]))
+    }
+
+    #[inline(always)]
+    fn scalar(&mut self) -> Option<i64> {
+        let (cells, row) = self.readers.next()?.at(self.row);
+        cells.scalar(row)
+    }
+
+    #[inline(always)]
+    fn list(&mut self) -> Taps {
+        let (cells, row) = self.readers.next().expect(IN_EVERY_VERSION).at(self.row);
+        match cells.list(row) {
+            [] => Taps::new(),
+            words => Taps::from_slice(words),
+        }
+    }
+}
+
+const IN_EVERY_VERSION: &str = "every version has the columns of addresses and lists";
