@@ -74,11 +74,7 @@ impl<'a, const BACKWARDS: bool> BitReader<'a, BACKWARDS> {
 
     #[inline(always)]
     pub fn skip(&mut self, width: u32) {
-        self.advance(width as usize);
-    }
-
-    #[inline(always)]
-    pub fn advance(&mut self, bits: usize) {
+        let bits = width as usize;
         self.at = if BACKWARDS { self.at.wrapping_sub(bits) } else { self.at + bits };
     }
 

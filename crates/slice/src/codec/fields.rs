@@ -21,7 +21,7 @@ macro_rules! unrolled {
 }
 
 /// The 2^`width` numbers from `base` on. Sums wrap at 32 bits.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 pub struct Class {
     pub base: i32,
     pub width: u8,

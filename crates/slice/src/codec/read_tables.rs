@@ -12,6 +12,7 @@ use super::codes::{
     FIRST_SUMMARY, Model, NUMBER_BITS, NUMBERS, UNLISTED, WIDE_BITS, Word, longest_word, raw_bits,
 };
 use super::fields::{Class, Field};
+use super::layout::Layout;
 use super::symbols::{classes, clocks, shape};
 
 #[derive(Zeroable)]
@@ -20,232 +21,157 @@ pub struct ReadTables {
     pub clocks: ReadTable<4>,
 }
 
+impl ReadTables {
+    #[inline(always)]
+    pub fn layouts(&self, [shape, clocks]: [Symbol; 2]) -> (&Layout<8>, &Layout<4>) {
+        (self.shapes.layout(shape), self.clocks.layout(clocks))
+    }
+}
+
 pub static READ_TABLES: LazyLock<Box<ReadTables>> = LazyLock::new(|| {
     let (mut tables, [shapes, clocks]) = (zeroed_box::<ReadTables>(), Model::both());
-    tables.shapes.fill(&shapes, &shape::FIELDS, shape_layout);
-    tables.clocks.fill(&clocks, &clocks::FIELDS, layout);
+    tables.shapes.fill(&shapes, &shape::FIELDS, Layout::of_shape);
+    tables.clocks.fill(&clocks, &clocks::FIELDS, Layout::of);
     tables
 });
 
-/// A symbol's classes, as three vectors that work out all its fields at once.
-///
-/// | vector | content |
-/// |---|---|
-/// | forms | where each field begins in the raw bits, and its class's flags: see [`form`] |
-/// | masks | the field's bits from there on |
-/// | bases | what is added to that |
-pub type Layout<const N: usize> = [[u32; N]; VECTORS];
-const VECTORS: usize = 3;
-
-/// The parts of a word in a layout's first vector. They share it, so that a layout takes one cache line less.
-pub mod form {
-    pub const SHIFT: u32 = 0xffff;
-    pub const IS_SCALED: u32 = 1 << 30;
-    pub const IS_CHANGE: u32 = 1 << 31;
-}
-
-#[inline(always)]
-pub fn shape_layout(classes: &[Class; 8]) -> Layout<8> {
-    let mut layout = layout(classes);
-    if !classes[shape::END].is_change {
-        // It takes the length out of the raw bits once more.
-        layout.iter_mut().for_each(|vector| vector[shape::END] = vector[shape::LEN]);
-        let [forms, _, bases] = &mut layout;
-        bases[shape::END] = bases[shape::LEN].wrapping_add_signed(classes[shape::END].base);
-        forms[shape::END] |= form::IS_CHANGE;
-    }
-    layout
-}
-
-#[inline(always)]
-pub fn layout<const N: usize>(classes: &[Class; N]) -> Layout<N> {
-    let (mut layout, mut shift) = ([[0; N]; VECTORS], 0);
-    for (at, class) in classes.iter().enumerate() {
-        let flags =
-            u32::from(class.is_scaled) * form::IS_SCALED + u32::from(class.is_change) * form::IS_CHANGE;
-        let own = [shift | flags, low_bits(u64::MAX, class.width.into()), class.base as u32];
-        layout.iter_mut().zip(own).for_each(|(vector, word)| vector[at] = word);
-        shift += u32::from(class.width);
-    }
-    layout
-}
-
+/// Each symbol's look-up waits for the one before, so the way from one to the next is only two loads from small tables:
+/// `contexts` and `entries`.
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 pub struct ReadTable<const N: usize> {
-    /// For each number a [`Layout`], and one more vector: for each kind, where the next packet's context begins in `ranks`
-    /// and, in the upper half, in `entries`.
-    words: [u32; (1 << u16::BITS) + (2 << u8::BITS)],
-    /// By context and the stream's next bits, the word's place among its context's entries. All of them are read about
-    /// equally often, so they are single bytes to spare the cache.
-    ranks: [u8; 1 << u16::BITS],
-    /// Each context's words, the shortest first.
-    entries: [Entry; (1 << u16::BITS) + (1 << u8::BITS)],
-    /// For symbols that come by their numbers. The number counts as the word.
-    numbered: [Entry; NUMBERS],
+    /// By number. Only narrow symbols have one.
+    layouts: [Layout<N>; NUMBERS],
+    /// By a symbol's number and a kind of shape: where the next packet's context begins in `entries`.
+    contexts: [[u16; shape::KINDS]; NUMBERS],
+    /// By a shape's number.
+    kinds: [u8; NUMBERS],
+    /// By context and the stream's next bits: the [`Symbol`]. Unless it is listed and narrow, it counts as having
+    /// [`UNUSUAL_BITS`] raw bits.
+    entries: [u16; 1 << u16::BITS],
+    /// These two are by number. The raw bits count as in `entries`.
+    raw_bits: [u8; NUMBERS],
+    listed: [u32; UNLISTED],
 }
 
-/// Where a layout begins in its table.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct LayoutPlace(usize);
+/// More than a narrow symbol takes with its word.
+const UNUSUAL_BITS: u32 = 48;
 
-impl LayoutPlace {
+/// A symbol's number, and below that how many bits of a stream it takes.
+/// It has 16 bits, and is widened only once, as it leaves its table.
+#[derive(Clone, Copy)]
+pub struct Symbol(usize);
+
+impl Symbol {
+    const LEN_BITS: u32 = u16::BITS - NUMBER_BITS;
+
     #[inline(always)]
-    fn of_number<const N: usize>(number: usize) -> LayoutPlace {
-        const { assert!(NUMBERS * (VECTORS + 1) * N <= 1 << u16::BITS) };
-        LayoutPlace(number * (VECTORS + 1) * N)
+    fn new(number: usize, len: u32) -> Symbol {
+        Symbol(number << Self::LEN_BITS | len as usize).bounded()
     }
 
     /// The same, but the compiler knows that it has 16 bits.
     #[inline(always)]
-    pub fn bounded(self) -> LayoutPlace {
-        LayoutPlace(usize::from(self.0 as u16))
+    pub fn bounded(self) -> Symbol {
+        Symbol(usize::from(self.0 as u16))
+    }
+
+    /// What stands for the symbols of a lane's first packet.
+    #[inline(always)]
+    pub fn of_summary(summary: usize) -> Symbol {
+        Symbol::new(FIRST_SUMMARY + summary, 0)
     }
 
     #[inline(always)]
-    pub fn of_summary<const N: usize>(summary: usize) -> LayoutPlace {
-        LayoutPlace::of_number::<N>(FIRST_SUMMARY + summary)
+    fn number(self) -> usize {
+        self.0 >> Self::LEN_BITS
     }
 
     #[inline(always)]
-    pub fn unlisted<const N: usize>() -> LayoutPlace {
-        LayoutPlace::of_number::<N>(UNLISTED)
-    }
-}
-
-#[derive(Clone, Copy, Zeroable)]
-#[repr(C)]
-struct Entry {
-    layout: u16,
-    /// Of the word and the raw bits, or zero if the symbol is wide or a number follows the word.
-    len: u8,
-    /// The word's length, and in the two highest bits the kind of shape.
-    word_len_and_kind: u8,
-}
-
-impl Entry {
-    const KIND_SHIFT: u32 = 6;
-
-    /// Its symbol, if so many bits come `before` its word.
-    #[inline(always)]
-    fn symbol(&self, before: usize) -> Symbol {
-        let (len, word_len) = (usize::from(self.len), usize::from(self.word_len_and_kind));
-        Symbol {
-            layout: LayoutPlace(self.layout.into()),
-            kind: word_len >> Entry::KIND_SHIFT,
-            word_len: before + word_len,
-            len: if len == 0 { 0 } else { before + len },
-        }
-    }
-}
-
-/// A symbol in a stream.
-pub struct Symbol {
-    pub layout: LayoutPlace,
-    pub kind: usize,
-    /// The bits that precede its raw bits. Only its lowest six bits count.
-    word_len: usize,
-    /// Of all its bits, or zero if it is wide or not listed.
-    pub len: usize,
-}
-
-impl Symbol {
-    /// What follows the word with which `bits` begin.
-    #[inline(always)]
-    pub fn raw(&self, bits: u64) -> u32 {
-        bits.wrapping_shr(self.word_len as u32) as u32
+    pub fn len(self) -> u32 {
+        self.0 as u32 % (1 << Self::LEN_BITS)
     }
 
+    /// The 32 bits that end with it, if `bits` begin with it.
     #[inline(always)]
-    pub fn word_len(&self) -> u32 {
-        self.word_len as u32 % (1 << Entry::KIND_SHIFT)
+    pub fn last_bits(self, bits: u64) -> u32 {
+        (bits.wrapping_shl(self.len().wrapping_neg()) >> u32::BITS) as u32
     }
 }
 
 impl<const N: usize> ReadTable<N> {
-    /// The word with which `bits` begin, in the context that follows from the `previous` symbol and a `kind` of shape.
+    /// That of `bits`, in the context that follows from the `previous` symbol and a `kind` of shape.
     #[inline(always)]
-    fn word(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Symbol {
-        let context = self.words[(previous.0 | kind) + VECTORS * N];
-        let rank = self.ranks[usize::from(context as u16) | low_bits(bits, longest_word(N)) as usize];
-        self.entries[(context >> u16::BITS) as usize..][usize::from(rank)].symbol(0)
+    fn entry(&self, previous: Symbol, kind: usize, bits: u64) -> Symbol {
+        let context = self.contexts[previous.number()][kind % shape::KINDS];
+        Symbol(self.entries[usize::from(context) | low_bits(bits, longest_word(N)) as usize].into())
     }
 
-    /// The symbol with which `bits` begin, in the context that follows from the `previous` one and a `kind` of shape.
+    /// The symbol with which `bits` begin, without its raw bits.
     #[inline(always)]
-    pub fn symbol(&self, previous: LayoutPlace, kind: usize, bits: u64) -> Symbol {
-        self.follow_number(self.word(previous, kind, bits), bits)
+    pub fn word(&self, previous: Symbol, kind: usize, bits: u64) -> Symbol {
+        self.word_of(self.entry(previous, kind, bits), bits)
     }
 
-    /// As [`symbol`](Self::symbol), unless that is wide or not listed, or `bits` may end within the next word.
+    #[inline(always)]
+    fn word_of(&self, entry: Symbol, bits: u64) -> Symbol {
+        if entry.number() != UNLISTED {
+            return Symbol::new(entry.number(), entry.len() - u32::from(self.raw_bits[entry.number()]));
+        }
+        let len = entry.len() - UNUSUAL_BITS;
+        Symbol::new((bits >> len) as usize % NUMBERS, len + NUMBER_BITS)
+    }
+
+    /// As [`word`](Self::word) with the raw bits, unless it is wide or not listed, or `bits` may end within the next word.
     ///
     /// `early` equals `bits` for the length of a word. It is known sooner, so the look-up need not wait for the stream.
     #[inline(always)]
-    pub fn narrow_symbol(&self, previous: LayoutPlace, kind: usize, early: u64, bits: u64) -> Option<Symbol> {
-        let word = self.word(previous, kind, early);
-        if word.len != 0 {
-            return Some(word);
+    pub fn narrow_symbol(&self, previous: Symbol, kind: usize, early: u64, bits: u64) -> Option<Symbol> {
+        let entry = self.entry(previous, kind, early);
+        if entry.len() < UNUSUAL_BITS {
+            return Some(entry);
         }
         std::hint::cold_path();
-        Some(self.follow_number(word, bits))
-            .filter(|symbol| (1..=(WORD_BITS - longest_word(N)) as usize).contains(&symbol.len))
+        let word = self.word_of(entry, bits);
+        let len = word.len() + u32::from(self.raw_bits[word.number()]);
+        (len <= WORD_BITS - longest_word(N)).then(|| Symbol::new(word.number(), len))
+    }
+
+    /// The numbers of a symbol's classes, if it is listed.
+    #[inline(always)]
+    pub fn listed(&self, symbol: Symbol) -> Option<u32> {
+        self.listed.get(symbol.number()).copied()
     }
 
     #[inline(always)]
-    fn follow_number(&self, word: Symbol, bits: u64) -> Symbol {
-        if word.layout != LayoutPlace::unlisted::<N>() {
-            return word;
-        }
-        self.numbered[word.raw(bits) as usize % NUMBERS].symbol(word.word_len)
+    fn layout(&self, symbol: Symbol) -> &Layout<N> {
+        &self.layouts[symbol.number()]
     }
 
     #[inline(always)]
-    pub fn layout(&self, place: LayoutPlace) -> &Layout<N> {
-        self.words[place.0..][..VECTORS * N].as_chunks().0.try_into().expect("they are so many")
+    pub fn kind(&self, symbol: Symbol) -> usize {
+        self.kinds[symbol.number()].into()
     }
 
     fn fill(&mut self, model: &Model, fields: &[Field; N], layout: fn(&[Class; N]) -> Layout<N>) {
-        let len_of = |number: usize, word_len: u32| {
-            let raw_bits = model.symbols.get(number).map(|&symbol| raw_bits(fields, symbol));
-            raw_bits.filter(|&bits| bits < WIDE_BITS).map_or(0, |bits| (word_len + bits) as u8)
-        };
-        let escape = Entry {
-            layout: LayoutPlace::unlisted::<N>().0 as u16,
-            len: 0,
-            word_len_and_kind: NUMBER_BITS as u8,
-        };
-        self.numbered.fill(escape);
-        let first_entry =
-            |context: usize| model.codes[..context].iter().map(|code| code.len()).sum::<usize>();
-        for (number, words) in self.words.chunks_mut((VECTORS + 1) * N).enumerate().take(NUMBERS) {
-            let (vectors, contexts) = words.split_at_mut(VECTORS * N);
-            contexts.iter_mut().zip(model.next[number]).for_each(|(start, context)| {
-                *start =
-                    (first_entry(context.into()) as u32) << u16::BITS | u32::from(context) << longest_word(N)
-            });
-            if let Some(&symbol) = model.symbols.get(number) {
-                vectors.copy_from_slice(layout(&classes(fields, symbol)).as_flattened());
-                let (len, kind) = (len_of(number, NUMBER_BITS), shape::kind(symbol) as u8);
-                self.numbered[number] = Entry {
-                    layout: LayoutPlace::of_number::<N>(number).0 as u16,
-                    len,
-                    word_len_and_kind: kind << Entry::KIND_SHIFT | NUMBER_BITS as u8,
-                };
+        self.listed.copy_from_slice(&model.symbols);
+        self.raw_bits.fill(UNUSUAL_BITS as u8);
+        for (number, &symbol) in model.symbols.iter().enumerate() {
+            self.kinds[number] = shape::kind(symbol) as u8;
+            if let bits @ ..WIDE_BITS = raw_bits(fields, symbol) {
+                self.raw_bits[number] = bits as u8;
+                self.layouts[number] = layout(&classes(fields, symbol));
             }
         }
-        for (context, (code, ranks)) in
-            model.codes.iter().zip(self.ranks.chunks_mut(1 << longest_word(N))).enumerate()
-        {
-            let mut words = Vec::from_iter(code);
-            words.sort_by_key(|word| word.len);
-            for (rank, &Word { number, bits, len }) in words.into_iter().enumerate() {
-                let Entry { layout, word_len_and_kind, .. } = self.numbered[number];
-                let word_len_and_kind =
-                    word_len_and_kind >> Entry::KIND_SHIFT << Entry::KIND_SHIFT | len as u8;
-                self.entries[first_entry(context) + rank] =
-                    Entry { layout, len: len_of(number, len), word_len_and_kind };
-                let rank = u8::try_from(rank).expect("no context has over 256 words");
-                ranks[bits as usize..].iter_mut().step_by(1 << len).for_each(|own| *own = rank);
+        for (contexts, next) in self.contexts.iter_mut().zip(&model.next) {
+            *contexts = next.map(|context| u16::from(context) << longest_word(N));
+        }
+        for (context, code) in model.codes.iter().enumerate() {
+            for &Word { number, bits, len } in code {
+                let entry = Symbol::new(number, len + u32::from(self.raw_bits[number]));
+                for next_bits in (bits as usize..1 << longest_word(N)).step_by(1 << len) {
+                    self.entries[context << longest_word(N) | next_bits] = entry.0 as u16;
+                }
             }
         }
     }
