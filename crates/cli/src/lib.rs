@@ -13,6 +13,7 @@ mod listing;
 mod log;
 mod output;
 mod process;
+mod pseudonyms;
 mod tunnels;
 mod unwatched;
 
@@ -69,6 +70,8 @@ enum Command {
     Connections(connections::Args),
     /// Summarise what was exported
     Report(report::Args),
+    /// Follow a sink into ClickHouse, Kafka or standard output
+    Ship(ship::Args),
     /// Serve the web console
     Console(console::Args),
     /// Measure a real cluster and check every answer
@@ -92,11 +95,11 @@ pub fn main() -> ExitCode {
 }
 
 fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
-    use Command::{Bench, Console, Demo, Node, Replay, Tap};
+    use Command::{Bench, Console, Demo, Node, Replay, Ship, Tap};
     // The other commands serve nobody, and their lines stay in order with what else they print.
     log::start(
         log_format,
-        matches!(command, Node(_) | Tap(_) | Replay(_) | Demo(_) | Bench(_) | Console(_)),
+        matches!(command, Node(_) | Tap(_) | Replay(_) | Demo(_) | Bench(_) | Console(_) | Ship(_)),
     )?;
     // `gen` writes made-up traffic, and `init` a file that services must read and keys that it closes itself.
     if !matches!(command, Command::Gen(_) | Command::Init(_)) {
@@ -118,6 +121,7 @@ fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
         Command::Records(args) => records::run(args),
         Command::Connections(args) => connections::run(args),
         Command::Report(args) => report::run(args),
+        Command::Ship(args) => ship::run(args),
         Command::Console(args) => console::run(args),
         Command::Bench(args) => bench::run(*args),
         Command::Completions { shell } => {

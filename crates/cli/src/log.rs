@@ -35,7 +35,7 @@ pub fn start(format: Format, is_queued: bool) -> io::Result<()> {
         BoxMakeWriter::new(io::stderr)
     };
     let filter = EnvFilter::try_from_env("CROSSTAP_LOG")
-        .unwrap_or_else(|_| "info,openraft=off,object_store=off".into());
+        .unwrap_or_else(|_| "info,openraft=off,object_store=off,rustls=off,rskafka=off".into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match format {
         Format::Text => logger.with_target(false).with_ansi(io::stderr().is_terminal()).init(),

@@ -44,7 +44,7 @@ export async function connections(sink, draw) {
     return [form, errorCard("The search failed", error)];
   }
   // Either search may take seconds, so the first to answer is shown at once.
-  const cards = [[card("Open connections", "Asking the nodes…")], [card("Exported connections", "Searching the sink…")]];
+  const cards = [[card("Open connections", "Asking the nodes…")], [card("Exported connections", "Searching the records…")]];
   await Promise.all([openCards, exportedCards].map(async (search, place) => {
     cards[place] = await search(wanted);
     draw([form, ...cards.flat()]);
@@ -84,6 +84,7 @@ async function exportedCards(wanted) {
       answer === joined ? "Those that were open in the range, each with the totals of all its pieces that have been exported."
         : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts. They need not be the latest.",
       "Click a time for that connection in plain words.",
+      answer.table ? `They come from ${answer.table}, which has only what was shipped, and may hold pseudonyms for addresses.` : "",
       "retransmitted" in wanted ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
       "path" in wanted ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
       "link" in wanted ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",

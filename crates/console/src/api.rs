@@ -18,8 +18,8 @@ use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
-    Explanation, JoinLimits, Joined, Kind, RecordFilter, ReportError, Table, community_id, find_connections,
-    find_records, latest_minute_us, reached_us, report_with_open,
+    Explanation, JoinLimits, Joined, Kind, RecordFilter, RecordStore, ReportError, Table, community_id,
+    find_connections, find_records, latest_minute_us, reached_us, report_with_open,
 };
 use crosstap_sink::{Order, Sink, SinkError};
 use futures::TryStreamExt;
@@ -42,21 +42,34 @@ const QUERIES_AT_ONCE: usize = 4;
 
 struct Api {
     sink: Sink,
+    table: Option<crosstap_output::Search>,
     status: Option<StatusSource>,
     open: Option<OpenSource>,
     turns: Semaphore,
 }
 
+impl Api {
+    /// Where exported records are searched.
+    fn store(&self) -> &dyn RecordStore {
+        self.table.as_ref().map_or(&self.sink, |table| table)
+    }
+}
+
 type Parameters = Query<Vec<(String, String)>>;
 
-pub fn routes(sink: Sink, status: Option<StatusSource>, open: Option<OpenSource>) -> Router {
+pub fn routes(
+    sink: Sink,
+    table: Option<crosstap_output::Search>,
+    status: Option<StatusSource>,
+    open: Option<OpenSource>,
+) -> Router {
     Router::new()
         .route("/api/sink", get(describe_sink))
         .route("/api/status", get(cluster_status))
         .route("/api/report/{kind}", get(report))
         .route("/api/records", get(records))
         .route("/api/connections", get(open_connections))
-        .with_state(Arc::new(Api { sink, status, open, turns: Semaphore::new(QUERIES_AT_ONCE) }))
+        .with_state(Arc::new(Api { sink, table, status, open, turns: Semaphore::new(QUERIES_AT_ONCE) }))
 }
 
 async fn describe_sink(
@@ -119,22 +132,27 @@ async fn records(
     let _turn = api.turns.acquire().await;
     let mut found = Latest::default();
     let in_time = match joined {
-        true => timeout(JOIN_TIME, found.add_connections(&api.sink, filter.clone())).await,
-        false => timeout(SEARCH_TIME, found.add_records(&api.sink, filter.clone())).await,
+        true => timeout(JOIN_TIME, found.add_connections(api.store(), filter.clone())).await,
+        false => timeout(SEARCH_TIME, found.add_records(&api, filter.clone())).await,
     };
     let stopped_by = match in_time {
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
         Err(_) => Some("time"),
     };
-    if found.count == 0 && stopped_by.is_none() {
+    if found.count == 0 && stopped_by.is_none() && api.table.is_none() {
         filter.check_names(&api.sink).await?;
     }
     let columns = columns(joined);
     let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Problem::keep_first_of_each_file(&mut found.problems);
-    Ok(Json(
-        json!({ "columns": columns, "rows": rows, "words": words, "stopped_by": stopped_by, "problems": found.problems }),
-    ))
+    Ok(Json(json!({
+        "columns": columns,
+        "rows": rows,
+        "words": words,
+        "stopped_by": stopped_by,
+        "problems": found.problems,
+        "table": api.table.as_ref().map(RecordStore::address),
+    })))
 }
 
 /// Null if the console was given no cluster.
@@ -184,21 +202,28 @@ impl Latest {
         ControlFlow::Continue(())
     }
 
-    async fn add_connections(&mut self, sink: &Sink, filter: RecordFilter) -> Result<(), ReportError> {
+    async fn add_connections(
+        &mut self,
+        store: &dyn RecordStore,
+        filter: RecordFilter,
+    ) -> Result<(), ReportError> {
         let limits = JoinLimits { held_pieces: HELD_PIECES, ..JoinLimits::default() };
-        self.problems = find_connections(sink, filter, limits, |found| self.add_joined(found)).await?;
+        self.problems = find_connections(store, filter, limits, |found| self.add_joined(found)).await?;
         Ok(())
     }
 
     /// Stops once it has enough.
-    async fn add_records(&mut self, sink: &Sink, filter: RecordFilter) -> Result<(), ReportError> {
+    async fn add_records(&mut self, api: &Api, filter: RecordFilter) -> Result<(), ReportError> {
         // What was open in a past range may end at any later time, but mostly soon.
         let order = if filter.active && filter.time.to_us.is_some() {
             Order::OldestFirst
         } else {
             Order::NewestFirst
         };
-        let mut search = Box::pin(find_records(sink, filter, order)?);
+        let mut search = match &api.table {
+            Some(table) => filter.check().map(|()| table.find(filter, order, Some(RECORDS_SHOWN + 1)))?,
+            None => Box::pin(find_records(&api.sink, filter, order)?),
+        };
         while self.count <= RECORDS_SHOWN
             && let Some(found) = search.try_next().await?
         {

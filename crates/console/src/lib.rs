@@ -15,6 +15,7 @@ use std::sync::Arc;
 use axum::Router;
 pub use axum::http::HeaderName;
 use crosstap_connections::Survey;
+use crosstap_output::Search;
 use crosstap_report::RecordFilter;
 use crosstap_sink::Sink;
 use futures::future::BoxFuture;
@@ -31,6 +32,8 @@ pub type OpenSource =
 
 pub struct Options {
     pub sink: Sink,
+    /// Where exported records are searched, if not in the sink.
+    pub search: Option<Search>,
     /// Must be a loopback address unless there is a password.
     pub listen: SocketAddr,
     /// Without one, the console's address holds a random token.
@@ -66,7 +69,7 @@ pub struct Console {
 
 impl Console {
     pub async fn bind(options: Options) -> Result<Console, ConsoleError> {
-        let Options { sink, listen, password, user_header, status, open } = options;
+        let Options { sink, search, listen, password, user_header, status, open } = options;
         match &password {
             None if user_header.is_some() => return Err(ConsoleError::UnprovenProxy),
             None if !listen.ip().is_loopback() => return Err(ConsoleError::Exposed(listen)),
@@ -80,7 +83,7 @@ impl Console {
         let address = listener.local_addr().map_err(|error| ConsoleError::Listen(listen, error))?;
         let secret = password.map_or_else(Secret::random_token, Secret::Password);
         let root = secret.root();
-        let mut pages = api::routes(sink.clone(), status, open).merge(assets::routes());
+        let mut pages = api::routes(sink.clone(), search, status, open).merge(assets::routes());
         if let Some(header) = user_header {
             pages = pages.layer(axum::middleware::from_fn_with_state(header, users::log_look_ups));
         }

@@ -12,6 +12,8 @@ use crosstap_console::{Console, HeaderName, OpenSource, Options, StatusSource};
 use crosstap_net::{AdminClient, Identity};
 use crosstap_sink::Sink;
 
+use crate::pseudonyms::PseudonymArgs;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory or s3://bucket/prefix that records are exported to [default: the configuration's]
@@ -34,6 +36,13 @@ pub struct Args {
     /// Take each user's name from this header of a login proxy, such as X-Forwarded-User, and log their look-ups
     #[arg(long, value_name = "NAME")]
     user_header: Option<HeaderName>,
+    // Finds an address among days of records. Off, since it needs a table that `ship` fills. Give it if searches of the
+    // sink run out of time. See journal/shipping.md.
+    /// Search exported connections in this clickhouse://HOST/DATABASE/TABLE, and not in the sink
+    #[arg(long, value_name = "TABLE")]
+    search: Option<String>,
+    #[command(flatten)]
+    pseudonyms: PseudonymArgs,
 }
 
 #[tokio::main]
@@ -55,6 +64,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         password: args.password_file.map(read_password).transpose()?,
         user_header: args.user_header,
         sink,
+        search: args.pseudonyms.search(args.search.as_deref())?,
         listen: args.listen,
         status: client.clone().map(status_source),
         open: client.map(open_source),
@@ -76,6 +86,7 @@ pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
     let (status, open) = (Some(status_source(client.clone())), Some(open_source(client)));
     let options = Options {
         sink: Sink::open_marked(&config.sink, None)?,
+        search: None,
         listen,
         password: None,
         user_header: None,

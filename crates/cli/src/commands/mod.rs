@@ -13,6 +13,7 @@ pub mod node;
 pub mod records;
 pub mod replay;
 pub mod report;
+pub mod ship;
 pub mod status;
 pub mod tap;
 pub mod up;

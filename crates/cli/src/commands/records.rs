@@ -4,17 +4,20 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use crosstap_export::{Labels, Problem};
+use crosstap_output::{Search, Table};
 use crosstap_record::Record;
-use crosstap_report::{JoinLimits, Joined, RecordFilter, find_connections, find_records};
+use crosstap_report::{JoinLimits, Joined, RecordFilter, RecordStore, find_connections, find_records};
 use crosstap_sink::{Order, Sink};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 
 use crate::listing::{Listed, Listing};
 use crate::output;
+use crate::pseudonyms::PseudonymArgs;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The directory or s3://bucket/prefix that records were exported to
+    /// The directory or s3://bucket/prefix that records were exported to, or the clickhouse://HOST/DATABASE/TABLE that
+    /// they were shipped to
     sink: String,
     #[command(flatten)]
     filter: RecordFilter,
@@ -33,11 +36,21 @@ pub struct Args {
     margin: Option<Duration>,
     #[command(flatten)]
     listing: Listing,
+    #[command(flatten)]
+    pseudonyms: PseudonymArgs,
+}
+
+enum Place {
+    Sink(Sink),
+    Table(Box<Search>),
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let sink = Sink::open_for_reading(&args.sink).await?;
+    let place = match args.pseudonyms.search(Table::is_meant_by(&args.sink).then_some(&args.sink))? {
+        Some(search) => Place::Table(Box::new(search)),
+        None => Place::Sink(Sink::open_for_reading(&args.sink).await?),
+    };
     args.filter.check()?;
     let mut rows = args.listing.start(Listed { is_joined: args.joined, is_held: false })?;
     let limit = args.listing.limit();
@@ -46,25 +59,42 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     } else if args.joined {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
         let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);
-        find_connections(&sink, args.filter.clone(), limits, each).await?
+        let store: &dyn RecordStore = match &place {
+            Place::Sink(sink) => sink,
+            Place::Table(table) => &**table,
+        };
+        find_connections(store, args.filter.clone(), limits, each).await?
     } else {
-        each_record(&sink, args.filter.clone(), |record, labels| rows.print(record, None, labels)).await?
+        each_record(&place, args.filter.clone(), limit, |record, labels| rows.print(record, None, labels))
+            .await?
     };
     let printed = rows.finish()?;
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {
-        args.filter.check_names(&sink).await?;
-        output::explain_empty(&sink, &args.sink).await?;
+        match &place {
+            Place::Sink(sink) => {
+                args.filter.check_names(sink).await?;
+                output::explain_empty(sink, &args.sink).await?;
+            }
+            Place::Table(table) => eprintln!(
+                "crosstap: nothing in {} matches. If it holds pseudonyms, give their --pseudonym-key and --subscribers",
+                table.address()
+            ),
+        }
     }
     Ok(())
 }
 
 async fn each_record(
-    sink: &Sink,
+    place: &Place,
     filter: RecordFilter,
+    limit: usize,
     mut each: impl FnMut(&Record, &Labels) -> ControlFlow<()>,
 ) -> anyhow::Result<Vec<Problem>> {
-    let mut search = std::pin::pin!(find_records(sink, filter, Order::OldestFirst)?);
+    let mut search = match place {
+        Place::Sink(sink) => find_records(sink, filter, Order::OldestFirst)?.boxed(),
+        Place::Table(table) => table.find(filter, Order::OldestFirst, (limit < usize::MAX).then_some(limit)),
+    };
     let mut problems = Vec::new();
     while let Some(found) = search.try_next().await? {
         problems.extend(found.problems);

@@ -26,6 +26,7 @@ mod privacy;
 mod refeeds;
 mod retired_key;
 mod settings;
+mod shipping;
 mod silences;
 mod sink;
 mod sites;

@@ -58,6 +58,7 @@ async fn it_refuses_to_start_exposed() {
         let (sink, listen) = (Sink::open(dir.path().to_str().unwrap()).unwrap(), listen.parse().unwrap());
         Console::bind(Options {
             sink,
+            search: None,
             listen,
             password: password.map(String::from),
             user_header: None,

@@ -40,6 +40,7 @@ impl Server {
         let listen = "127.0.0.1:0".parse().unwrap();
         let console = Console::bind(Options {
             sink,
+            search: None,
             listen,
             password: password.map(String::from),
             user_header: None,

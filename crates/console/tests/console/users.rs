@@ -18,6 +18,7 @@ async fn only_the_proxy_can_name_a_user_and_each_look_up_is_logged() {
     std::fs::create_dir(dir.path().join("nodes")).unwrap();
     let options = |password: Option<&str>| Options {
         sink: Sink::open(dir.path().to_str().unwrap()).unwrap(),
+        search: None,
         listen: "127.0.0.1:0".parse().unwrap(),
         password: password.map(String::from),
         user_header: Some(HeaderName::from_static("x-user")),

@@ -1,0 +1,100 @@
+//! `crosstap ship`: follows a sink into ClickHouse, Kafka or standard output.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use crosstap_output::{Destination, Options, Share, Shipper};
+use crosstap_sink::Sink;
+use tokio::net::TcpListener;
+
+use crate::pseudonyms::PseudonymArgs;
+
+/// After a signal, the files that were begun get this long to finish, so that the next run repeats nothing.
+const STOP_TIME: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The directory or s3://bucket/prefix that records are exported to. The shipper keeps its cursor there
+    sink: String,
+    // This is text, since clap would repeat a value that it refuses, with any password in it.
+    /// clickhouse[s]://[USER@]HOST[:PORT][/DATABASE[/TABLE]], kafka[s]://HOST[:PORT][,...]/TOPIC, or - for JSON lines.
+    /// Passwords come from CLICKHOUSE_PASSWORD and KAFKA_SASL_PASSWORD
+    #[arg(long, value_name = "TARGET")]
+    to: String,
+    // For scripts, and for a sink that `analyze` wrote. Off, since a cluster keeps writing. See journal/shipping.md.
+    /// Exit once the files that are there now have been delivered
+    #[arg(long)]
+    once: bool,
+    /// Leave out the files that end before TIME. Later runs remember it, and can only move it back
+    #[arg(long, value_name = "TIME", value_parser = crosstap_report::parse_time)]
+    from: Option<u64>,
+    /// Deliver only this share of the files, and leave the others to other processes
+    #[arg(long, value_name = "K/N", default_value = "1/1")]
+    share: Share,
+    /// The cursor's name. Give one if the target's address may change [default: made from the target]
+    #[arg(long)]
+    name: Option<String>,
+    // Bounds the table's size. Off, since it deletes records, and would drop those of an old capture at once. Give it
+    // for a live cluster. See journal/shipping.md.
+    /// Let ClickHouse delete records at this age, such as 7d [default: as the table has it, at first for ever]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration)]
+    keep: Option<Duration>,
+    #[command(flatten)]
+    pseudonyms: PseudonymArgs,
+    /// How many files to deliver at once
+    #[arg(long, value_name = "N", default_value = "4")]
+    workers: NonZero<u8>,
+    // Lets monitoring see a shipper that is stuck. Off, since the port answers anyone who can reach it. Give it in
+    // service. See journal/shipping.md.
+    /// Serve /metrics at this address
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(ship(args));
+    // A write to a full pipe or a dead mount may never return.
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn ship(args: Args) -> anyhow::Result<()> {
+    let destination: Destination = args.to.parse().context("--to")?;
+    let keep = args.keep.map(|keep| Duration::from_secs(keep.as_secs()));
+    ensure!(
+        keep.is_none() || matches!(destination, Destination::ClickHouse(_)),
+        "--keep is only for ClickHouse"
+    );
+    ensure!(keep != Some(Duration::ZERO), "a --keep of under a second would delete every record");
+    let options = Options {
+        name: args.name.unwrap_or_else(|| destination.shipper_name()),
+        share: args.share,
+        from_us: args.from,
+        follows: !args.once,
+        files_at_once: args.workers.get().into(),
+        pseudonyms: args.pseudonyms.load()?.map(Arc::new),
+        keep,
+    };
+    let shipper = Shipper::new(Sink::open_for_reading(&args.sink).await?, options)?;
+    if let Some(address) = args.metrics {
+        let listener =
+            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        tracing::info!("metrics are at http://{}/metrics", listener.local_addr()?);
+        tokio::spawn(shipper.metrics().serve(listener));
+    }
+    let signal = crate::process::stop_signal()?;
+    let stopping = async {
+        signal.await;
+        shipper.stop();
+        tokio::time::sleep(STOP_TIME).await;
+        tracing::warn!("stopping with files under way. The next run delivers them");
+    };
+    tokio::select! {
+        outcome = shipper.run(&destination) => outcome,
+        () = stopping => Ok(()),
+    }
+}

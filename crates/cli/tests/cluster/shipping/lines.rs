@@ -1,0 +1,90 @@
+//! The delivery loop and pseudonyms, with standard output as the target.
+
+use std::process::Stdio;
+
+use serde_json::Value;
+
+use super::source::{START_US, Source, look_up};
+use super::{KEY, assert_same_lines, fetch, json_lines, wait_for};
+use crate::harness::{Job, fail_with, succeed};
+
+#[test]
+fn a_follower_prints_each_file_once_though_it_comes_late_or_twice_and_the_next_run_goes_on() {
+    let mut source = Source::new();
+    let first = source.add("first", 1200);
+    let mut follower = Job::start(&mut source.ship("--to -"));
+    wait_for("the first file", || (source.receipts() == 1).then_some(()));
+    std::fs::write(&first, std::fs::read(&first).unwrap()).unwrap();
+    source.maker.time_us = START_US - 7_200_000_000;
+    source.add("late", 10);
+    wait_for("the late file", || (source.receipts() == 2).then_some(()));
+    follower.terminate();
+    let mut printed = follower.succeeds();
+
+    source.add("next", 10);
+    printed += &succeed(&mut source.ship("--to - --once"));
+    assert_same_lines(&json_lines(&printed), &source.lines(), "both runs");
+}
+
+#[test]
+fn a_damaged_file_holds_up_no_other_and_is_delivered_once_it_is_mended() {
+    let mut source = Source::new();
+    let damaged = source.add("a", 10);
+    source.add("b", 20);
+    let whole = std::fs::read(&damaged).unwrap();
+    std::fs::write(&damaged, &whole[..100]).unwrap();
+    let follower = Job::start(source.ship("--to - --metrics 127.0.0.1:0").env("CROSSTAP_LOG", "info"));
+    let expected = ["ship_records_total 20\n", "ship_files_total 1\n", "ship_unreadable_files 1\n"];
+    wait_for("the metrics", || {
+        Some(fetch(&follower, "")).filter(|text| expected.iter().all(|line| text.contains(line)))
+    });
+    drop(follower);
+    fail_with(&mut source.ship("--to - --once"), "a.1m.parquet");
+    std::fs::write(&damaged, whole).unwrap();
+    assert_eq!(json_lines(&succeed(&mut source.ship("--to - --once"))).len(), 10);
+}
+
+#[test]
+fn a_file_that_its_reader_did_not_take_gets_no_receipt() {
+    let mut source = Source::new();
+    source.add("a", 2000);
+    let mut shipper = source.ship("--to -").stdout(Stdio::piped()).spawn().unwrap();
+    drop(shipper.stdout.take());
+    shipper.wait().unwrap();
+    assert_eq!(source.receipts(), 0);
+}
+
+#[test]
+fn the_start_is_remembered_and_only_moves_back() {
+    let mut source = Source::new();
+    for (hour, count) in [(0, 1), (2, 2), (4, 4)] {
+        source.maker.time_us = START_US + hour * 3_600_000_000;
+        source.add(&format!("hour-{hour}"), count);
+    }
+    let shipped = |source: &Source, from: &str| {
+        json_lines(&succeed(&mut source.ship(&format!("--to - --once {from}")))).len()
+    };
+    assert_eq!(shipped(&source, "--from 2026-01-02T03:00"), 4);
+    assert_eq!(shipped(&source, ""), 0);
+    source.add("more", 8);
+    assert_eq!(shipped(&source, "--from 2026-01-03"), 8);
+    assert_eq!(shipped(&source, "--from 2026-01-02T01:00"), 2);
+}
+
+#[test]
+fn pseudonyms_change_only_the_subscribers_addresses_and_cannot_be_forgotten() {
+    let mut source = Source::new();
+    let mut record = source.maker.next().unwrap();
+    (record.client, record.server) = ("198.51.100.7:5".parse().unwrap(), "192.0.2.1:22".parse().unwrap());
+    source.publish("a", &[record]);
+    let key = format!("--to - --once --pseudonym-key {}", source.write("key", KEY));
+    let shipped = succeed(&mut source.ship(&format!("{key} --subscribers 192.0.0.0/16")));
+    let mut expected: Value = look_up(source.sink(), "")[0].parse().unwrap();
+    expected["server_ip"] = "192.0.72.131".into();
+    assert_eq!(shipped.parse::<Value>().unwrap(), expected);
+
+    source.add("b", 1);
+    for options in ["--to - --once", &key] {
+        assert!(json_lines(&fail_with(&mut source.ship(options), "began with another")).is_empty());
+    }
+}

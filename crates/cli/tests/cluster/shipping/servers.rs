@@ -1,0 +1,111 @@
+//! The targets that tests ship to, each a Python process on loopback.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{ChildStdin, Command, Stdio};
+
+use tempfile::{NamedTempFile, TempDir};
+
+use super::wait_for;
+use crate::harness::Job;
+
+/// Runs a script of this folder. Without the `package` that it needs, the test is skipped.
+fn python(script: &str, package: &str) -> Option<Command> {
+    let python = crosstap_testkit::find_program("python3")?;
+    let check = format!("import importlib.util; assert importlib.util.find_spec('{package}')");
+    if !Command::new(&python).args(["-c", &check]).output().unwrap().status.success() {
+        crosstap_testkit::skip(&format!("Python lacks {package}"));
+        return None;
+    }
+    let mut command = Command::new(python);
+    command.arg(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/cluster/shipping").join(script));
+    Some(command)
+}
+
+/// Waits for the line with which a server says where it listens.
+fn listening(job: &mut Job) -> String {
+    wait_for("a server", || {
+        assert!(job.is_running(), "{}", job.process.output());
+        let printed = job.process.output();
+        let mut lines = printed.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
+        lines.find(|line| line.starts_with(|first: char| first.is_ascii_digit())).map(String::from)
+    })
+}
+
+pub struct ClickHouse {
+    command: Command,
+    job: Job,
+    /// Keeps the port from others through a restart.
+    port: tokio::net::TcpSocket,
+    pub dir: TempDir,
+}
+
+impl ClickHouse {
+    pub fn start() -> Option<ClickHouse> {
+        ClickHouse::start_with(|_| {})
+    }
+
+    pub fn start_with(configure: impl FnOnce(&mut Command)) -> Option<ClickHouse> {
+        let (dir, port) = (TempDir::new().unwrap(), crosstap_local::reserve_port().unwrap());
+        let mut command = python("clickhouse_front.py", "chdb")?;
+        command.arg(dir.path()).arg(port.local_addr().unwrap().port().to_string()).env_remove("PASSWORD");
+        configure(&mut command);
+        let mut job = Job::start(&mut command);
+        listening(&mut job);
+        Some(ClickHouse { command, job, port, dir })
+    }
+
+    pub fn address(&self) -> std::net::SocketAddr {
+        self.port.local_addr().unwrap()
+    }
+
+    pub fn table(&self, name: &str) -> String {
+        format!("clickhouse://{}/flows/{name}", self.address())
+    }
+
+    pub fn kill_and_restart(&mut self) {
+        self.job.process.kill().unwrap();
+        self.job = Job::start(&mut self.command);
+        listening(&mut self.job);
+    }
+
+    #[track_caller]
+    pub fn sql(&self, sql: &str) -> String {
+        let (mut stream, mut answer) = (TcpStream::connect(self.address()).unwrap(), String::new());
+        write!(stream, "POST / HTTP/1.0\r\nContent-Length: {}\r\n\r\n{sql}", sql.len()).unwrap();
+        stream.read_to_string(&mut answer).unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+        answer.split_once("\r\n\r\n").unwrap().1.trim().to_owned()
+    }
+}
+
+pub struct Kafka {
+    pub topic: String,
+    orders: ChildStdin,
+    _job: Job,
+    messages: NamedTempFile,
+}
+
+impl Kafka {
+    pub fn start() -> Option<Kafka> {
+        let messages = NamedTempFile::new().unwrap();
+        let mut job = Job::start(
+            python("kafka_mock.py", "confluent_kafka")?.arg(messages.path()).stdin(Stdio::piped()),
+        );
+        let topic = format!("kafka://{}/records", listening(&mut job));
+        Some(Kafka { topic, orders: job.process.take_stdin().unwrap(), _job: job, messages })
+    }
+
+    /// `state` is `up` or `down`, and `broker` is from 1 to 3, or -1 for all.
+    pub fn set(&mut self, state: &str, broker: i32) {
+        writeln!(self.orders, "{state} {broker}").unwrap();
+    }
+
+    /// The keys and values that a consumer has read so far.
+    pub fn messages(&self) -> Vec<(String, String)> {
+        let text = std::fs::read_to_string(&self.messages).unwrap();
+        let whole = text.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n')?.split_once('\t'));
+        whole.map(|(key, value)| (key.into(), value.into())).collect()
+    }
+}

@@ -1,0 +1,167 @@
+//! Records as one compressed block of ClickHouse's Native format.
+//!
+//! A block states its numbers of columns and rows, and then gives each column's name, type and data. So the server takes
+//! no row of a request that was cut short.
+
+use std::io::Write;
+use std::net::IpAddr;
+
+use bytes::Bytes;
+use crosstap_export::Labels;
+use crosstap_export::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
+use crosstap_record::Record;
+use siphasher::sip::SipHasher;
+
+use super::schema::{BATCH, IP_VERSION, sent_type};
+use crate::as_ipv6;
+use crate::target::Packer;
+
+const ZSTD_LEVEL: i32 = 1;
+
+pub struct Block {
+    /// Every row has it in the column [`BATCH`].
+    pub id: u64,
+    pub witness: Witness,
+    /// Compressed with zstd.
+    pub bytes: Bytes,
+}
+
+/// The sorting key of a block's latest row. A block is stored whole or not at all and this row expires last, so a
+/// look-up of this one row tells whether the table has the block.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Witness {
+    pub last_seen_us: u64,
+    pub client: IpAddr,
+}
+
+pub struct BlockPacker {
+    columns: Box<[ColumnData; COLUMN_COUNT]>,
+    ip_versions: Vec<u8>,
+    witness: Option<Witness>,
+}
+
+impl Default for BlockPacker {
+    fn default() -> BlockPacker {
+        let columns = Box::new(std::array::from_fn(|_| ColumnData::default()));
+        BlockPacker { columns, ip_versions: Vec::new(), witness: None }
+    }
+}
+
+impl Packer for BlockPacker {
+    type Batch = Block;
+    /// The server stores up to a million rows of one partition atomically. Changing this would change the blocks of
+    /// a file that an earlier release has shipped in part, and so double its records.
+    const MOST_RECORDS: usize = 1 << 18;
+
+    fn push(&mut self, record: &Record, labels: &Labels) {
+        columns::visit(record, &mut RowWriter { columns: self.columns.iter_mut(), labels });
+        self.ip_versions.push(if record.client.is_ipv4() { 4 } else { 6 });
+        self.witness =
+            self.witness.max(Some(Witness { last_seen_us: record.last_seen_us, client: record.client.ip() }));
+    }
+
+    fn finish(self, origin: &str) -> Block {
+        let rows = self.ip_versions.len();
+        let id = SipHasher::new().hash(format!("{origin} {rows}").as_bytes());
+        let bytes = self.compress(id).expect("a vector takes every write").into();
+        Block { id, witness: self.witness.expect("a batch has a record"), bytes }
+    }
+}
+
+impl BlockPacker {
+    fn compress(&self, id: u64) -> std::io::Result<Vec<u8>> {
+        let rows = self.ip_versions.len();
+        let own = [(IP_VERSION, &self.ip_versions), (BATCH, &id.to_le_bytes().repeat(rows))];
+        let mut out = zstd::Encoder::new(Vec::new(), ZSTD_LEVEL)?;
+        out.include_checksum(true)?;
+        let mut head = Vec::new();
+        put_length(&mut head, COLUMN_COUNT + own.len());
+        put_length(&mut head, rows);
+        out.write_all(&head)?;
+        let mut write_column = |name: &str, kind: &str, data: &[&[u8]]| {
+            head.clear();
+            put_text(&mut head, name);
+            put_text(&mut head, kind);
+            out.write_all(&head)?;
+            data.iter().try_for_each(|part| out.write_all(part))
+        };
+        for (column, data) in COLUMNS.iter().zip(&*self.columns) {
+            let nulls: &[u8] = if column.is_nullable { &data.nulls } else { &[] };
+            write_column(&column.name, &sent_type(column), &[nulls, &data.list_ends, &data.values])?;
+        }
+        own.into_iter().try_for_each(|((name, kind), values)| write_column(name, kind, &[values]))?;
+        out.finish()
+    }
+}
+
+#[derive(Default)]
+struct ColumnData {
+    /// A byte for each row of a column that is no list: 1 for null.
+    nulls: Vec<u8>,
+    /// For each row of a list: the number of words up to its end, in 64 bits.
+    list_ends: Vec<u8>,
+    words: u64,
+    /// A null has a value too.
+    values: Vec<u8>,
+}
+
+impl ColumnData {
+    fn push_list<'a>(&mut self, words: impl Iterator<Item = &'a str>) {
+        for word in words {
+            put_text(&mut self.values, word);
+            self.words += 1;
+        }
+        self.list_ends.extend(self.words.to_le_bytes());
+    }
+
+    #[inline(always)]
+    fn note_null<T: Default>(&mut self, value: Option<T>) -> T {
+        self.nulls.push(value.is_none().into());
+        value.unwrap_or_default()
+    }
+}
+
+struct RowWriter<'a> {
+    columns: std::slice::IterMut<'a, ColumnData>,
+    labels: &'a Labels,
+}
+
+impl Visitor for RowWriter<'_> {
+    #[inline(always)]
+    fn cell(&mut self, _: &str, _: &str, cell: Cell) {
+        let (column, labels) = (self.columns.next().expect("each cell has a column"), self.labels);
+        let tap_name = |tap| labels.tap_name(tap);
+        match cell {
+            Cell::Address(address) => column.values.extend(as_ipv6(address).octets()),
+            Cell::Flag(flag) => {
+                let flag = column.note_null(flag);
+                column.values.push(flag.into());
+            }
+            Cell::Number(number) | Cell::Time(number) => {
+                let number = column.note_null(number);
+                column.values.extend_from_slice(&number.to_le_bytes());
+            }
+            Cell::Word(vocabulary, word) => {
+                let word = column.note_null(word.map(|word| vocabulary.word(word, labels)));
+                put_text(&mut column.values, word);
+            }
+            Cell::Taps(taps) => column.push_list(labels.sorted_by_name(taps).into_iter().map(tap_name)),
+            Cell::TapPair(pair) => column.push_list(pair.into_iter().flat_map(<[_; 2]>::from).map(tap_name)),
+            Cell::Reasons(reasons) => column.push_list(reasons.iter().map(|reason| reason.as_str())),
+        }
+    }
+}
+
+fn put_text(out: &mut Vec<u8>, text: &str) {
+    put_length(out, text.len());
+    out.extend_from_slice(text.as_bytes());
+}
+
+/// LEB128: seven bits to a byte, lowest first.
+fn put_length(out: &mut Vec<u8>, mut length: usize) {
+    while length >= 0x80 {
+        out.push(length as u8 | 0x80);
+        length >>= 7;
+    }
+    out.push(length as u8);
+}

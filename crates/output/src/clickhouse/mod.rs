@@ -1,0 +1,75 @@
+//! ClickHouse, through its HTTP interface: a table of records that is shipped to and searched.
+
+mod block;
+mod insert;
+mod query;
+mod rows;
+mod schema;
+mod search;
+
+use std::fmt;
+use std::time::Duration;
+
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::rt::TokioExecutor;
+pub use insert::Inserter;
+pub use search::Search;
+
+/// Less than the time for which a server keeps an idle connection.
+const IDLE_TIME: Duration = Duration::from_secs(2);
+/// A search has no time limit, so this is what notices that its server has vanished.
+const TCP_KEEPALIVE: Duration = Duration::from_secs(30);
+
+/// Where a table is. Its names hold nothing that could end a quotation.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Table {
+    pub(crate) has_tls: bool,
+    pub(crate) user: String,
+    /// `HOST:PORT`
+    pub(crate) server: String,
+    pub(crate) database: String,
+    pub(crate) name: String,
+}
+
+impl Table {
+    fn in_sql(&self) -> String {
+        format!("`{}`.`{}`", self.database, self.name)
+    }
+
+    /// The password comes from `CLICKHOUSE_PASSWORD`, and travels in a header.
+    fn client(&self) -> anyhow::Result<clickhouse::Client> {
+        // The library's own connector panics on a host without authorities, even if it is not to use TLS.
+        let tls = crate::tls::client_config(None)?;
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        tcp.set_keepalive(Some(TCP_KEEPALIVE));
+        let connector = hyper_rustls::HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
+        let http = hyper_util::client::legacy::Client::builder(TokioExecutor::new())
+            .pool_idle_timeout(IDLE_TIME)
+            .build(connector.enable_http1().wrap_connector(tcp));
+        let client = clickhouse::Client::with_http_client(http)
+            .with_url(format!("{}://{}", if self.has_tls { "https" } else { "http" }, self.server))
+            .with_product_info("crosstap", env!("CARGO_PKG_VERSION"))
+            .with_user(&self.user);
+        Ok(match std::env::var("CLICKHOUSE_PASSWORD") {
+            Ok(password) => client.with_password(password),
+            Err(_) => client,
+        })
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        let Table { server, database, name, .. } = self;
+        write!(out, "clickhouse{}://{server}/{database}/{name}", if self.has_tls { "s" } else { "" })
+    }
+}
+
+/// The server's own words, or the deepest cause of a failure to reach it.
+fn explain(error: clickhouse::error::Error) -> String {
+    match error {
+        clickhouse::error::Error::BadResponse(answer) => answer,
+        other => anyhow::Error::new(other).root_cause().to_string(),
+    }
+}

@@ -1,0 +1,134 @@
+//! The SQL that finds rows. Addresses, numbers and words are printed from their types, and free text as hexadecimal
+//! digits, so nothing that a user types can become SQL.
+
+use std::net::IpAddr;
+
+use crosstap_export::columns::COLUMNS;
+use crosstap_record::Handshake;
+use crosstap_report::{RecordFilter, TimeRange};
+use crosstap_sink::Order;
+use ipnet::IpNet;
+
+use super::block::Block;
+use super::schema::{BATCH, IP_VERSION};
+use crate::as_ipv6;
+
+/// Gives the number of the block's rows at its witness, and that one's age in seconds by the server's clock.
+pub fn block_state(table: &str, Block { id, witness, .. }: &Block) -> String {
+    let (client, last_seen) = (address(witness.client), time(witness.last_seen_us));
+    format!(
+        "SELECT count(), toInt64(now()) - toInt64({}) FROM {table} \
+         WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {id}",
+        witness.last_seen_us / 1_000_000,
+        BATCH.0
+    )
+}
+
+/// Gives the rows that [`RecordFilter::passes`], each as its IP version and the record's columns.
+pub fn select(table: &str, filter: &RecordFilter, order: Option<Order>, limit: Option<usize>) -> String {
+    let columns = COLUMNS.iter().fold(IP_VERSION.0.to_owned(), |list, column| list + ", " + &column.name);
+    let select = format!("SELECT {columns} FROM {table} WHERE {}", all(other_conditions(filter)));
+    let mut sql = if names_an_address(filter) {
+        // With an OR between the two ends, the server could use neither's index.
+        let (forward, backward) = (ends(filter, ["client", "server"]), ends(filter, ["server", "client"]));
+        format!(
+            "SELECT * FROM ({select} AND {forward} UNION ALL {select} AND {backward} AND NOT ({forward}))"
+        )
+    } else {
+        select
+    };
+    sql.extend(order.map(|order| match order {
+        Order::OldestFirst => " ORDER BY last_seen",
+        Order::NewestFirst => " ORDER BY last_seen DESC",
+    }));
+    sql.extend(limit.map(|limit| format!(" LIMIT {limit}")));
+    sql
+}
+
+pub fn names_an_address(filter: &RecordFilter) -> bool {
+    !filter.addresses.is_empty() || !filter.endpoints.is_empty()
+}
+
+/// The filter's first address holds the end in the first role, and its second the other.
+fn ends(filter: &RecordFilter, roles: [&str; 2]) -> String {
+    let prefixes = filter.addresses.iter().map(|&prefix| (prefix, None));
+    let endpoints =
+        filter.endpoints.iter().map(|end| (IpNet::from(end.ip().to_canonical()), Some(end.port())));
+    let mut conditions = Vec::new();
+    for ((prefix, port), role) in prefixes.chain(endpoints).zip(roles) {
+        let within = |prefix: IpNet| {
+            format!("{role}_ip BETWEEN {} AND {}", address(prefix.network()), address(prefix.broadcast()))
+        };
+        conditions.push(within(prefix));
+        // IPv4 is stored within IPv6, but no IPv6 prefix is to find it.
+        let all_of_ipv4 = IpNet::V4(Default::default());
+        if prefix.contains(&IpAddr::V6(as_ipv6(all_of_ipv4.network()))) {
+            conditions.push(format!("NOT ({})", within(all_of_ipv4)));
+        }
+        conditions.extend(port.map(|port| format!("{role}_port = {port}")));
+    }
+    all(conditions)
+}
+
+fn other_conditions(filter: &RecordFilter) -> Vec<String> {
+    // Every field is named, so that a new filter does not compile until it is translated.
+    let RecordFilter {
+        addresses: _,
+        endpoints: _,
+        port,
+        tap,
+        c2s_tap,
+        s2c_tap,
+        time: TimeRange { from_us, to_us },
+        active,
+        handshake,
+        established,
+        path,
+        link,
+        retransmitted,
+        partial,
+        partial_scope,
+    } = filter;
+    let either =
+        |condition: &dyn Fn(&str) -> String| format!("({} OR {})", condition("c2s"), condition("s2c"));
+    let saw = |side: &str, tap: &str| format!("has({side}_taps, {})", text(tap));
+    let lost_on = |side: &str, link: &str| {
+        format!(
+            "({side}_lost_between_taps > 0 AND arrayStringConcat({side}_lost_between, '>') = {})",
+            text(link)
+        )
+    };
+    let failed = Handshake::ALL.iter().filter(|&&kind| kind.is_pending() || kind == Handshake::Refused);
+    let conditions = [
+        port.map(|port| format!("(client_port = {port} OR server_port = {port})")),
+        tap.as_ref().map(|tap| either(&|side| saw(side, tap))),
+        c2s_tap.as_ref().map(|tap| saw("c2s", tap)),
+        s2c_tap.as_ref().map(|tap| saw("s2c", tap)),
+        from_us.map(|from_us| format!("last_seen >= {}", time(from_us))),
+        to_us.map(|to_us| format!("{} < {}", if *active { "first_seen" } else { "last_seen" }, time(to_us))),
+        handshake.map(|handshake| format!("handshake = '{}'", handshake.as_str())),
+        established.then(|| all(failed.map(|kind| format!("handshake != '{}'", kind.as_str())).collect())),
+        path.map(|path| format!("path = '{}'", path.as_str())),
+        link.as_ref().map(|link| either(&|side| lost_on(side, link))),
+        retransmitted.then(|| either(&|side| format!("{side}_retransmissions > 0"))),
+        partial.then(|| "partial".to_owned()),
+        partial_scope.map(|scope| format!("partial_scope = '{}'", scope.as_str())),
+    ];
+    conditions.into_iter().flatten().collect()
+}
+
+fn all(conditions: Vec<String>) -> String {
+    if conditions.is_empty() { "true".into() } else { conditions.join(" AND ") }
+}
+
+fn address(address: IpAddr) -> String {
+    format!("toIPv6('{}')", as_ipv6(address))
+}
+
+fn time(time_us: u64) -> String {
+    format!("fromUnixTimestamp64Micro(toInt64({}), 'UTC')", i64::try_from(time_us).unwrap_or(i64::MAX))
+}
+
+fn text(text: &str) -> String {
+    format!("unhex('{}')", hex::encode(text))
+}

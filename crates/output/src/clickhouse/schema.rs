@@ -1,0 +1,74 @@
+//! The table's definition, derived from the record's columns. `journal/shipping.md` compares other layouts.
+
+use std::time::Duration;
+
+use crosstap_export::columns::{COLUMNS, Column, Kind};
+
+/// 4 or 6. Addresses are stored as IPv6, so only this tells IPv4 from a mapped address in an IPv6 packet.
+pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
+/// Identifies the insert that brought the row.
+pub const BATCH: (&str, &str) = ("batch", "UInt64");
+
+/// The column's type as it travels. A list cannot be null, so a null pair of taps is an empty list.
+pub fn sent_type(column: &Column) -> String {
+    let plain = match column.kind {
+        Kind::Address => "IPv6",
+        Kind::Flag => "Bool",
+        Kind::Number => "Int64",
+        Kind::Time => "DateTime64(6, 'UTC')",
+        Kind::Word(_) => "String",
+        Kind::List(_) => return "Array(String)".into(),
+    };
+    if column.is_nullable { format!("Nullable({plain})") } else { plain.into() }
+}
+
+fn stored_type(column: &Column) -> String {
+    match column.kind {
+        Kind::Word(_) => format!("LowCardinality({})", sent_type(column)),
+        Kind::List(_) => "Array(LowCardinality(String))".into(),
+        _ => sent_type(column),
+    }
+}
+
+/// Each column's name and definition.
+fn definitions() -> impl Iterator<Item = (&'static str, String)> {
+    let of_record = COLUMNS.iter().map(|column| (column.name.as_str(), stored_type(column)));
+    let all = of_record.chain([IP_VERSION, BATCH].map(|(name, kind)| (name, kind.to_owned())));
+    all.map(|(name, kind)| (name, format!("{name} {kind} CODEC(ZSTD(1))")))
+}
+
+/// Rows are sorted by client, and a projection lists where each server's rows are. Those are scattered, so that each
+/// costs a granule and a compressed block of every column, which are therefore small.
+///
+/// The server syncs an insert before it answers, because the cursor then moves on for good.
+pub fn create_table(table: &str) -> String {
+    let columns: String = definitions().map(|(_, definition)| format!("    {definition},\n")).collect();
+    format!(
+        "CREATE TABLE IF NOT EXISTS {table} (
+{columns}    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip)
+) ENGINE = MergeTree PARTITION BY toDate(last_seen) ORDER BY (client_ip, last_seen)
+SETTINGS index_granularity = 1024, min_compress_block_size = 16384, ttl_only_drop_parts = 1,
+    materialize_ttl_recalculate_only = 1, non_replicated_deduplication_window = 10000,
+    fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1"
+    )
+}
+
+/// Brings a table of an earlier release up to date. `None` if it lacks nothing.
+pub fn add_columns(table: &str, present: &[String]) -> Option<String> {
+    let lacked = definitions().filter(|(name, _)| !present.iter().any(|own| own == name));
+    let additions: Vec<_> =
+        lacked.map(|(_, definition)| format!("ADD COLUMN IF NOT EXISTS {definition}")).collect();
+    (!additions.is_empty()).then(|| format!("ALTER TABLE {table} {}", additions.join(", ")))
+}
+
+/// As the server prints it, up to the number.
+const TTL_START: &str = "TTL last_seen + toIntervalSecond(";
+
+pub fn set_retention(table: &str, keep: Duration) -> String {
+    format!("ALTER TABLE {table} MODIFY {TTL_START}{})", keep.as_secs())
+}
+
+/// What [`set_retention`] has set, from the table's `engine_full`.
+pub fn retention(engine: &str) -> Option<Duration> {
+    engine.split_once(TTL_START)?.1.split_once(')')?.0.parse().ok().map(Duration::from_secs)
+}

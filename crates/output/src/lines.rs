@@ -1,0 +1,45 @@
+//! Standard output as a target: one JSON object a line.
+
+use std::io::Write;
+
+use bytes::Bytes;
+use crosstap_export::Labels;
+use crosstap_record::Record;
+use crosstap_report::text::write_json;
+use crosstap_sink::off_thread;
+
+use crate::target::{Failure, Packer, Target};
+
+pub struct StandardOutput;
+
+impl Target for StandardOutput {
+    type Packer = Lines;
+
+    async fn send(&self, lines: &Bytes) -> Result<(), Failure> {
+        let lines = lines.clone();
+        let written = off_thread(move || {
+            let mut out = std::io::stdout().lock();
+            out.write_all(&lines).and_then(|()| out.flush())
+        });
+        // Part of a line may have been written, so a second try would garble it.
+        written.await.map_err(|error| Failure::Lasting(error.into()))
+    }
+}
+
+#[derive(Default)]
+pub struct Lines(Vec<u8>);
+
+impl Packer for Lines {
+    type Batch = Bytes;
+    /// Under a megabyte, which stays in the cache.
+    const MOST_RECORDS: usize = 512;
+
+    fn push(&mut self, record: &Record, labels: &Labels) {
+        write_json(&mut self.0, record, labels);
+        self.0.push(b'\n');
+    }
+
+    fn finish(self, _: &str) -> Bytes {
+        self.0.into()
+    }
+}

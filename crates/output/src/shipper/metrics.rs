@@ -1,0 +1,52 @@
+//! A shipper's figures, for Prometheus. They name no address.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Clones share their values.
+#[derive(Clone, Default)]
+pub struct Metrics {
+    pub(super) records: Counter,
+    pub(super) files: Counter,
+    pub(super) failures: Counter,
+    pub(super) waiting_files: Gauge,
+    pub(super) unreadable_files: Gauge,
+}
+
+impl Metrics {
+    /// Serves `/metrics` until the future is dropped.
+    pub async fn serve(self, listener: TcpListener) -> Infallible {
+        let mut registry = Registry::with_prefix("crosstap_ship");
+        registry.register("records", "Records that the target has confirmed", self.records);
+        registry.register("files", "Files that were delivered whole", self.files);
+        registry.register("failures", "Requests to the sink or the target that failed", self.failures);
+        registry.register(
+            "waiting_files",
+            "Files that were found and are not yet delivered",
+            self.waiting_files,
+        );
+        registry.register(
+            "unreadable_files",
+            "Files that are passed over because they cannot be read",
+            self.unreadable_files,
+        );
+        let registry = Arc::new(registry);
+        let answer = move || async move {
+            let mut text = String::new();
+            prometheus_client::encoding::text::encode(&mut text, &registry)
+                .expect("a string takes every write");
+            ([(CONTENT_TYPE, OPEN_METRICS)], text)
+        };
+        crosstap_http::serve(listener, Router::new().route("/metrics", get(answer))).await
+    }
+}

@@ -1,0 +1,36 @@
+//! What the delivery loop asks of a target.
+
+use crosstap_export::Labels;
+use crosstap_record::Record;
+
+pub trait Target {
+    type Packer: Packer;
+
+    /// Returns once the target has the whole batch. It may have been given the batch before.
+    async fn send(&self, batch: &<Self::Packer as Packer>::Batch) -> Result<(), Failure>;
+}
+
+/// Encodes records as one batch. A batch has at least one record, and all are of one file and one UTC day.
+pub trait Packer: Default + 'static {
+    type Batch: Send + 'static;
+    const MOST_RECORDS: usize;
+
+    fn push(&mut self, record: &Record, labels: &Labels);
+
+    /// `origin` names the file and the batch's place in it, and is the same whenever the file is shipped.
+    fn finish(self, origin: &str) -> Self::Batch;
+}
+
+#[derive(Debug)]
+pub enum Failure {
+    /// Another try may succeed.
+    Passing(anyhow::Error),
+    /// The shipper must end.
+    Lasting(anyhow::Error),
+}
+
+impl Failure {
+    pub fn passing(error: impl Into<anyhow::Error>) -> Failure {
+        Failure::Passing(error.into())
+    }
+}
