@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use crosstap_clock::wall_us;
 use crosstap_config::{Config, Identity};
 use crosstap_net::{Client, Service, Tls};
@@ -17,6 +17,7 @@ use tokio::task::JoinSet;
 
 use crate::busy_mark::BusyMark;
 use crate::history::{Event, History};
+use crate::hold_note::{HoldFile, HoldNote};
 use crate::link::NodeSession;
 use crate::shared::{PendingWrites, Shared, State};
 use crate::source::{Slicing, Source};
@@ -36,6 +37,9 @@ pub struct Options {
     /// Zero keeps no spool.
     pub spool_bytes: u64,
     pub history: Option<PathBuf>,
+    /// Makes each tap a successor, which captures beside the tap's running agent until it can replace it with no gap.
+    /// The function is called just before it does.
+    pub take_over: Option<fn()>,
 }
 
 /// How a tap ended.
@@ -58,6 +62,7 @@ pub(crate) struct Agent {
     slicing: Slicing,
     client: Client,
     options: Options,
+    hold_file: Option<HoldFile>,
 }
 
 impl Agent {
@@ -90,7 +95,14 @@ impl Agent {
             .nodes
             .iter()
             .map(|node| NodeAddress { name: node.name.clone(), address: node.address.clone() });
-        let buffer = TapBuffer::new(hello, nodes.collect(), options.capacity);
+        let mut buffer = TapBuffer::new(hello, nodes.collect(), options.capacity);
+        if options.take_over.is_some() {
+            ensure!(hello.live, "--take-over needs a live source; a recording resumes without it");
+            buffer.hold(crosstap_clock::id().host);
+        }
+        let hold_file = (buffer.is_holding() && options.spool_bytes > 0)
+            .then(|| HoldFile::create(&options.spool_dir, HoldNote::of(name, hello.feed, &buffer)))
+            .transpose()?;
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
         let shared = Arc::new(Shared::new(name, hello, buffer, history, slicing.max_skew_us));
         Ok(Agent {
@@ -99,14 +111,15 @@ impl Agent {
             slicing,
             client: Client::new(tls, Service::Feed),
             options: options.clone(),
+            hold_file,
         })
     }
 
     /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
     /// since the cluster would keep the process's other taps waiting for it. If `warns` is set, it logs lost nodes.
     pub fn run(self, runtime: &Handle, stop: &AtomicBool, warns: bool) -> Outcome {
-        let Agent { shared, source, slicing, client, options } = self;
-        let mut supervisor = Supervisor::new(&shared, &options, source.is_resumable());
+        let Agent { shared, source, slicing, client, options, hold_file } = self;
+        let mut supervisor = Supervisor::new(&shared, &options, source.is_resumable(), hold_file);
         let source_shared = Arc::clone(&shared);
         // This thread is never joined: it may be blocked on a pipe.
         std::thread::spawn(move || {
@@ -126,7 +139,7 @@ impl Agent {
             stop.store(true, Ordering::Relaxed);
         }
         // A tap that has succeeded has its last counters, and stays until the nodes have them too.
-        if result.is_ok() {
+        if result.is_ok() && shared.state.lock().buffer.replaced_from_us().is_none() {
             shared.leave();
         }
         runtime.block_on(links.shutdown());
@@ -140,17 +153,25 @@ struct Supervisor<'a> {
     spool: Spool,
     /// Only a live tap with a spool has one.
     busy_mark: Option<BusyMark>,
+    /// Only a successor with a spool has one, while it holds.
+    hold_file: Option<HoldFile>,
+    before_takeover: Option<fn()>,
     /// Whether a new agent could send the slices again that have no ack, so that they need no spool.
     is_resumable: bool,
 }
 
 impl<'a> Supervisor<'a> {
-    fn new(shared: &'a Shared, options: &Options, is_resumable: bool) -> Supervisor<'a> {
+    fn new(
+        shared: &'a Shared,
+        options: &Options,
+        is_resumable: bool,
+        hold_file: Option<HoldFile>,
+    ) -> Supervisor<'a> {
         let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step_us, options.spool_bytes);
         let has_mark = shared.hello.live && options.spool_bytes > 0;
         let busy_mark = has_mark.then(|| BusyMark::new(&options.spool_dir, &shared.name));
         shared.state.lock().buffer.was_busy = busy_mark.as_ref().is_some_and(BusyMark::is_set);
-        Supervisor { shared, spool, busy_mark, is_resumable }
+        Supervisor { shared, spool, busy_mark, hold_file, before_takeover: options.take_over, is_resumable }
     }
 
     /// Returns once the tap is over. In every round it passes the number of known nodes to `start_links`.
@@ -188,6 +209,25 @@ impl<'a> Supervisor<'a> {
             drop(state);
             let spool = self.write(pending_writes);
             shared.state.lock().buffer.spool = spool;
+            self.review_hold();
+        }
+    }
+
+    /// Keeps a successor's note up to date, and takes the tap over when it is time.
+    fn review_hold(&mut self) {
+        let Some(before_takeover) = self.before_takeover else { return };
+        let (shared, state) = (self.shared, self.shared.state.lock());
+        let note = HoldNote::of(&shared.name, shared.hello.feed, &state.buffer);
+        let is_time = !state.closing && state.buffer.may_take_over(crosstap_clock::steady());
+        drop(state);
+        if is_time {
+            tracing::info!(tap = shared.name, "taking the tap over");
+            before_takeover();
+            shared.state.lock().buffer.take_over();
+            shared.pushed.send_replace(());
+            (self.before_takeover, self.hold_file) = (None, None);
+        } else if let Some(file) = &mut self.hold_file {
+            file.update(note);
         }
     }
 
@@ -211,6 +251,13 @@ impl<'a> Supervisor<'a> {
         shared.changed.notify_all();
         if shared.hello.live {
             shared.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), FINAL_ACK_WAIT);
+        }
+        if let Some(from_us) = state.other_agent_from_us() {
+            state.buffer.leave_to_other_agent(from_us);
+            shared.collect_acks(&mut state);
+        }
+        if state.buffer.replaced_from_us().is_some() {
+            tracing::info!(tap = shared.name, "a successor has taken the tap over");
         }
         self.write(state.take_pending_writes());
         while !state.spool_queue.is_empty() {
@@ -268,6 +315,9 @@ struct EndDetector {
 impl EndDetector {
     fn check(&mut self, state: &State) -> Option<anyhow::Result<()>> {
         let State { buffer, .. } = state;
+        if buffer.replaced_from_us().is_some() {
+            return Some(Ok(()));
+        }
         if let Some(reason) = buffer.rejection() {
             return Some(Err(anyhow!("the cluster turned this agent away: {reason}")));
         }
@@ -292,7 +342,9 @@ impl EndDetector {
         }
         if state.closing || (source_ended && !state.finished) {
             let overdue = self.stopped.get_or_insert_with(Instant::now).elapsed() > FINAL_ACK_WAIT;
-            return (overdue || (source_ended && buffer.counters().pending == 0)).then_some(Ok(()));
+            // A successor that has yet to take over has no answers to wait for.
+            return (overdue || buffer.is_holding() || (source_ended && buffer.counters().pending == 0))
+                .then_some(Ok(()));
         }
         None
     }

@@ -51,6 +51,7 @@ enum AckStatusName {
     Counted,
     Refused,
     Dropped,
+    Overlap,
 }
 
 impl Event {

@@ -95,7 +95,11 @@ impl Session for NodeSession {
         }
         let mut state = shared.state.lock();
         state.buffer.handle_disconnected(node);
-        let is_expected = state.buffer.is_leaving() || state.buffer.rejection().is_some();
+        // A node ends the link of a successor that holds for long, as it does any that it has not welcomed.
+        let is_expected = state.buffer.is_leaving()
+            || state.buffer.is_holding()
+            || state.buffer.rejection().is_some()
+            || state.buffer.replaced_from_us().is_some();
         drop(state);
         shared.changed.notify_all();
         if !is_expected {
@@ -104,7 +108,12 @@ impl Session for NodeSession {
     }
 
     fn handle_connect_error(&mut self, error: io::Error) {
-        self.log(Trouble::Unreachable(error.kind()), &format!("cannot reach {error}; trying on"));
+        let trouble = Trouble::Unreachable(error.kind());
+        if error.kind() == ErrorKind::Unsupported && self.shared.state.lock().buffer.is_holding() {
+            self.shared.state.lock().awaits_upgrade = true;
+            return self.log(trouble, &format!("holding packets until the nodes are upgraded: {error}"));
+        }
+        self.log(trouble, &format!("cannot reach {error}; trying on"));
         let mut state = self.shared.state.lock();
         if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) {
             state.incompatible_nodes.insert(self.node);

@@ -38,6 +38,8 @@ pub struct State {
     has_guessed_wrong: bool,
     /// Nodes that answered with another cluster's certificate or another protocol version.
     pub incompatible_nodes: BTreeSet<usize>,
+    /// This successor has met a node of another release, which its predecessor is taken to feed.
+    pub awaits_upgrade: bool,
     /// Where else to call some nodes, by name.
     pub other_addresses: BTreeMap<String, String>,
     /// Why the latest attempt to reach a node failed.
@@ -64,6 +66,14 @@ pub struct State {
 }
 
 impl State {
+    /// From when on another agent delivers the tap's packets if this one ends now: its successor, or the predecessor
+    /// that it has not replaced yet. A successor that has met no node cannot know that it has one.
+    pub fn other_agent_from_us(&self) -> Option<u64> {
+        let has_predecessor =
+            self.buffer.waits_for_predecessor() || (self.buffer.is_holding() && self.awaits_upgrade);
+        self.buffer.replaced_from_us().or(has_predecessor.then_some(0))
+    }
+
     pub fn take_pending_writes(&mut self) -> PendingWrites {
         PendingWrites {
             is_busy: self.is_busy,
@@ -125,6 +135,7 @@ impl Shared {
             guess: None,
             has_guessed_wrong: false,
             incompatible_nodes: BTreeSet::new(),
+            awaits_upgrade: false,
             other_addresses: BTreeMap::new(),
             connect_error: None,
             is_busy: None,
@@ -215,7 +226,8 @@ impl Shared {
         let skips_much =
             state.unnamed_tunnels.handle_counters(&self.name, self.hello.live, &delivery.counters, steady());
         let counters = state.buffer.counters_mut();
-        (counters.read, counters.capture_drops) = (delivery.counters.read(), delivery.capture_drops);
+        counters.read = delivery.counters.read() - counters.overlap;
+        counters.capture_drops = delivery.capture_drops;
         counters.skipped = delivery.counters.skipped;
         (counters.unnamed_tunnels, counters.needs_tunnel_ends) = (delivery.counters.unnamed, skips_much);
         counters.pending = counters.pending + staged - state.staged;
@@ -274,14 +286,14 @@ impl Shared {
         }
     }
 
-    fn collect_acks(&self, state: &mut State) {
+    pub fn collect_acks(&self, state: &mut State) {
         let wall_us = wall_us();
         while let Some(Ack { step_start_us, slice, status, is_doubtful }) = state.buffer.poll_ack() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
                 state.acks.push(Event::Ack { shard, step_us: step_start_us, packets, status, wall_us });
             }
-            if status != AckStatus::Counted {
+            if matches!(status, AckStatus::Refused | AckStatus::Dropped) {
                 let kind = if is_doubtful { Kind::Doubtful } else { Kind::Lost };
                 state.spool_queue.push(Place { step_start_us, kind }, slice);
             }

@@ -23,7 +23,7 @@ pub use error::{CaptureError, Fault};
 pub use file::{CaptureFile, Interfaces, Origin, STDIN};
 pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
-pub use live::{Interface, InterfaceOptions, Round};
+pub use live::{ArrivalStamps, Interface, InterfaceOptions, Round};
 pub use order::Order;
 pub use overlap::MAX_OVERLAP_US;
 pub use records::{Listener, Notice};

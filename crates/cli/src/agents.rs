@@ -43,6 +43,8 @@ pub struct AgentArgs {
     /// Append a JSON line for every batch and every answer to this file
     #[arg(long, value_name = "FILE")]
     history: Option<PathBuf>,
+    #[arg(skip)]
+    pub takes_over: bool,
 }
 
 impl AgentArgs {
@@ -60,6 +62,7 @@ impl AgentArgs {
             spool_dir: self.spool.unwrap_or_else(|| config.dir.join("spool")),
             spool_bytes: self.spool_size.map_or(DEFAULT_SPOOL_BYTES, |size| size.0),
             history: self.history,
+            take_over: self.takes_over.then_some(process::become_main_process),
         };
         process::allow_many_files()?;
         Fleet::start(config, taps, &options, stop)

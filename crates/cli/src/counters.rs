@@ -17,6 +17,7 @@ pub fn total(outcomes: &[Outcome]) -> TapCounters {
         total.counted += counters.counted;
         total.refused += counters.refused;
         total.dropped += counters.dropped;
+        total.overlap += counters.overlap;
         total.pending += counters.pending;
         total.capture_drops = total.capture_drops.zip(counters.capture_drops).map(|(a, b)| a + b);
         total.sent_bytes += counters.sent_bytes;
@@ -49,6 +50,9 @@ fn describe(counters: &TapCounters) -> String {
         Some(frames) => text += &format!("; the capture lost {frames} more"),
         None if *read == 0 => {}
         None => text += "; what the capture lost is unknown",
+    }
+    if counters.overlap > 0 {
+        text += &format!("; {} more were left to the tap's other agent", counters.overlap);
     }
     text
 }

@@ -50,6 +50,8 @@ enum Command {
     Init(init::Args),
     /// Check a configuration file
     Check(check::Args),
+    /// Check whether the next step of an upgrade is safe
+    CheckUpgrade(check_upgrade::Args),
     /// Run one node
     Node(node::Args),
     /// Run one tap agent
@@ -111,6 +113,7 @@ fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
         Command::Up(args) => up::run(args),
         Command::Init(args) => init::run(args),
         Command::Check(args) => check::run(args),
+        Command::CheckUpgrade(args) => check_upgrade::run(args),
         Command::Node(args) => node::run(args),
         Command::Tap(args) => tap::run(*args),
         Command::Replay(args) => replay::run(*args),

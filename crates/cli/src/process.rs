@@ -64,6 +64,14 @@ pub fn allow_many_files() -> anyhow::Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).map(drop).context("cannot raise the limit on open files")
 }
 
+/// Tells systemd, if that runs this process, to watch it in place of the service's present main process. Otherwise the
+/// service would end with that one.
+pub fn become_main_process() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::MainPid(std::process::id())]) {
+        tracing::warn!("cannot tell systemd of the new main process: {error}");
+    }
+}
+
 /// The CPU time of all threads so far.
 pub fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()

@@ -8,7 +8,7 @@ use crate::ids::ShardId;
 use crate::messages::{Data, Part};
 
 /// What keeping a slice costs beyond its bytes.
-pub(crate) const SLICE_OVERHEAD_BYTES: u64 = 96;
+pub const SLICE_OVERHEAD_BYTES: u64 = 96;
 /// A part without a slice is not kept. It still costs something, so that a turn can end exactly with a step.
 pub(crate) const QUIET_PART_BYTES: u64 = 1;
 /// A turn is for at most this many data messages, however small they are. Each costs the node work.

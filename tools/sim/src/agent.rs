@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::messages::{Hello, NodeAddress, ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Ack, Capacity, TapBuffer};
+use crosstap_protocol::tap_buffer::{Ack, AckStatus, Capacity, TapBuffer};
 use crosstap_slice::Batch;
 use crosstap_timing::{MILLISECOND, SECOND};
 use rand::Rng;
@@ -46,6 +46,10 @@ pub struct Agent {
     pub unacked: Vec<(u64, u16)>,
     /// Why it was turned away.
     pub rejection: Option<String>,
+    /// While this is set, no node takes its calls.
+    pub is_of_other_release: bool,
+    /// The end of the latest step that it has discarded while it held, although the cluster had not committed it.
+    pub discarded_until_us: u64,
 }
 
 impl Agent {
@@ -74,6 +78,16 @@ struct Connection {
 
 impl World<'_> {
     pub fn start_agent(&mut self, tap: usize) {
+        self.start_agent_with(tap, false, self.scenario.live_buffer_bytes);
+    }
+
+    /// As with `--take-over`.
+    #[cfg(test)]
+    pub fn start_successor(&mut self, tap: usize) {
+        self.start_agent_with(tap, true, self.scenario.live_buffer_bytes);
+    }
+
+    pub fn start_agent_with(&mut self, tap: usize, takes_over: bool, live_buffer_bytes: u64) {
         let (layout, live) = (self.scenario.layout, self.scenario.is_live(tap));
         let hello = Hello {
             feed: if live { self.rng.random() } else { self.feeds[tap] },
@@ -84,14 +98,21 @@ impl World<'_> {
         };
         let nodes = (0..self.scenario.nodes)
             .map(|node| NodeAddress { name: node.to_string(), address: String::new() });
-        let capacity_bytes = if live { self.scenario.live_buffer_bytes } else { 20_000 };
+        let capacity_bytes = if live { live_buffer_bytes } else { 20_000 };
         let mut buffer = TapBuffer::new(hello, nodes.collect(), Capacity::fixed(capacity_bytes));
-        let (batches, mut next_batch) = (&self.workload.batches[tap], 0);
+        if takes_over {
+            buffer.hold(self.clock_id(Party::Tap(tap)).host);
+        }
+        let (batches, mut next_batch, mut losing_until_us) = (&self.workload.batches[tap], 0, 0);
         let clock_us = self.capture_clock_us(tap);
         let is_late =
             self.scenario.has_fault(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
         if live && is_late && self.scenario.wrong_clock.is_none() {
             next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
+            // As on an interface, the earlier steps are sealed at once, and the one in which it starts at that one's end.
+            if takes_over {
+                (next_batch, losing_until_us) = (next_batch - 1, batches[next_batch - 1].to_us + 1);
+            }
             buffer.push(
                 Batch { from_us: 0, to_us: batches[next_batch - 1].to_us, lossy: true, ..Batch::default() },
                 self.steady(),
@@ -106,13 +127,15 @@ impl World<'_> {
             finished: false,
             narrow_until_us: 0,
             stalled_until_us: 0,
-            losing_until_us: 0,
+            losing_until_us,
             lines: Vec::new(),
             pushed: Vec::new(),
             held_us: Vec::new(),
             acks: Vec::new(),
             unacked: Vec::new(),
             rejection: None,
+            is_of_other_release: false,
+            discarded_until_us: 0,
         });
     }
 
@@ -124,7 +147,7 @@ impl World<'_> {
             let pushed: u64 = agent.pushed.iter().map(Batch::packets).sum();
             assert_eq!(
                 pushed,
-                counters.counted + counters.refused + counters.dropped + counters.pending,
+                counters.counted + counters.refused + counters.dropped + counters.pending + counters.overlap,
                 "the counters must balance"
             );
         }
@@ -187,10 +210,23 @@ impl World<'_> {
                 }
             }
         }
+        if buffer.may_take_over(self.steady()) {
+            buffer.take_over();
+        }
+        let replaced_from_us = buffer.replaced_from_us();
+        replaced_from_us.into_iter().for_each(|from_us| buffer.leave_to_other_agent(from_us));
         let agent = &mut self.agents[index];
-        agent.acks.extend(std::iter::from_fn(|| buffer.poll_ack()));
+        while let Some(ack) = buffer.poll_ack() {
+            let is_discarded = ack.status == AckStatus::Overlap && buffer.holds_from_us().is_some();
+            if is_discarded && ack.step_start_us >= self.raft.cluster.lowest_position_us() {
+                agent.discarded_until_us = ack.step_start_us + self.scenario.layout.step_us;
+            }
+            agent.acks.push(ack);
+        }
         agent.rejection = buffer.rejection().map(String::from);
-        let exits = agent.rejection.is_some() || (agent.finished && buffer.is_settled());
+        let exits = agent.rejection.is_some()
+            || replaced_from_us.is_some()
+            || (agent.finished && buffer.is_settled());
         (agent.buffer, agent.lines) = (Some(buffer), lines);
         if exits {
             self.trace(format_args!("an agent of tap {} exits", self.agents[index].tap));
@@ -243,6 +279,7 @@ impl World<'_> {
             (self.agents[index].tap, buffer.nodes()[slot].name.parse().expect("nodes are numbered"));
         let host: &crate::host::Host = &self.hosts[node];
         if host.process.is_none()
+            || self.agents[index].is_of_other_release
             || self.now_us < host.paused_until_us
             || !self.network.connects(Party::Tap(tap), Party::Node(node))
         {

@@ -139,6 +139,8 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
             *may |= status.is_none_or(|&status| {
                 status == AckStatus::Counted || (status == AckStatus::Refused && is_abandoned)
             });
+            // The agent that delivered it may have been replaced before it heard the answer.
+            *may |= status == Some(&AckStatus::Overlap);
             if status == Some(&AckStatus::Counted)
                 && world.scenario.is_live(agent.tap)
                 && !acknowledged.insert(id)

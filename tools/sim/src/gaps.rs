@@ -119,6 +119,12 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
     gaps.extend(world.agents.iter().flat_map(|agent| {
         gaps_of_overflow(agent).map(|span_us| Gap { tap: agent.tap, span_us, give_up_from_us: None })
     }));
+    let discarders = world.agents.iter().filter(|agent| agent.discarded_until_us > 0);
+    gaps.extend(discarders.map(|agent| Gap {
+        tap: agent.tap,
+        span_us: 0..agent.discarded_until_us,
+        give_up_from_us: None,
+    }));
     gaps
 }
 

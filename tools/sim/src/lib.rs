@@ -48,6 +48,8 @@ mod silence;
 mod sink;
 mod summaries;
 #[cfg(test)]
+mod takeovers;
+#[cfg(test)]
 mod waiting;
 mod workload;
 mod world;

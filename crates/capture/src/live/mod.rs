@@ -25,6 +25,7 @@ use self::merge::Merge;
 use self::ring::{Merged, Ring};
 pub use self::round::Round;
 use self::round::{Frames, Waiting};
+pub use self::socket::ArrivalStamps;
 use self::socket::Socket;
 use crate::{CaptureError, Fault};
 

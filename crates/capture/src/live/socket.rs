@@ -10,6 +10,21 @@ pub(super) struct Socket {
     pub has_link_headers: bool,
 }
 
+/// While this exists, the kernel stamps each frame once, on arrival, for all captures on the host. Otherwise each would
+/// read the clock anew. Any socket that asks for timestamps has that effect, and so does an open
+/// [`Interface`](super::Interface).
+pub struct ArrivalStamps {
+    _socket: Socket,
+}
+
+impl ArrivalStamps {
+    pub fn turn_on() -> io::Result<ArrivalStamps> {
+        let socket = Socket { fd: new_socket(libc::AF_INET, libc::SOCK_DGRAM, 0)?, has_link_headers: false };
+        socket.set(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)?;
+        Ok(ArrivalStamps { _socket: socket })
+    }
+}
+
 fn check(result: c_int) -> io::Result<c_int> {
     if result < 0 { Err(io::Error::last_os_error()) } else { Ok(result) }
 }

@@ -126,6 +126,33 @@ fn sees_every_byte_of_kernel_tcp_in_short_frames() {
     assert!(seen.longest_frame < 200);
 }
 
+/// A takeover needs that to leave no gap. The frames are UDP, since the kernel does not stamp this host's own TCP when
+/// it arrives over a veth.
+#[test]
+fn two_captures_of_an_interface_give_every_frame_the_same_time() {
+    const FRAMES: usize = 5000;
+    if !enter_namespace() {
+        return;
+    }
+    ip("link add name sender type veth peer name mirror; addr add 10.9.0.1/24 brd + dev sender");
+    ip("link set sender up; link set mirror up");
+    let interfaces = [(); 2].map(|()| Interface::open("mirror", SMALL).unwrap());
+    let sender = UdpSocket::bind("10.9.0.1:0").unwrap();
+    sender.set_broadcast(true).unwrap();
+    (0..FRAMES).for_each(|_| _ = sender.send_to(&[0; 1000], "10.9.0.255:9").unwrap());
+    let [first, second] = interfaces.map(|mut interface| {
+        let (mut times_us, began) = (Vec::new(), Instant::now());
+        while times_us.len() < FRAMES && began.elapsed() < Duration::from_secs(60) {
+            let round = interface.poll().unwrap();
+            times_us.extend(
+                round.frames().filter(|(frame, ..)| frame.wire_len > 1000).map(|(frame, ..)| frame.time_us),
+            );
+        }
+        times_us
+    });
+    assert_eq!(first.iter().zip(&second).filter(|(first, second)| first == second).count(), FRAMES);
+}
+
 #[test]
 fn reaches_tcp_inside_the_kernels_vxlan() {
     if !enter_namespace() {

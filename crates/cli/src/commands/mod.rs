@@ -4,6 +4,7 @@ pub mod admin;
 pub mod analyze;
 pub mod bench;
 pub mod check;
+pub mod check_upgrade;
 pub mod connections;
 pub mod console;
 pub mod demo;

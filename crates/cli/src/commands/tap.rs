@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use crosstap_agent::{Faults, Fleet, Pace, Recording, Source, wall_us};
-use crosstap_capture::InterfaceOptions;
+use crosstap_capture::{ArrivalStamps, InterfaceOptions};
 use crosstap_config::{Config, Identity, NodeEntry};
 use crosstap_traffic::{Profile, Traffic};
 
@@ -62,6 +62,11 @@ pub struct Args {
     /// Kernel memory for the interface's capture rings [default: 256MiB]
     #[arg(long, value_name = "SIZE", conflicts_with_all = ["read", "generate"])]
     ring_size: Option<ByteSize>,
+    // Restarts an agent without making records partial. Off, since a successor discards what does not fit in its buffer,
+    // which an agent that is alone must spool. Give it for every planned restart. See journal/takeovers.md.
+    /// Capture beside the tap's running agent, and replace it with no gap. That one then exits with 0
+    #[arg(long)]
+    take_over: bool,
     #[command(flatten)]
     tunnels: Tunnels,
     #[command(flatten)]
@@ -70,9 +75,16 @@ pub struct Args {
     agent: AgentArgs,
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
+pub fn run(mut args: Args) -> anyhow::Result<()> {
     args.tunnels.apply()?;
     let config = args.config.load()?;
+    args.agent.takes_over = args.take_over;
+    // The tools that feed two agents' pipes have to give a frame the same time, as two agents on an interface do.
+    let _stamps = args
+        .take_over
+        .then(ArrivalStamps::turn_on)
+        .transpose()
+        .context("cannot have frames stamped on arrival")?;
     let taps = match (&args.generate, &args.name[..]) {
         (Some(profile), _) => args.generated(&config, profile)?,
         (None, [name]) => {

@@ -18,10 +18,10 @@ use rustix::process::Signal;
 use crate::harness::*;
 use crate::live_pipe::LivePipe;
 
-const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Waits until a record that begins now cannot be touched by the time before the taps' start.
-fn wait_past_lead_in(rig: &mut Rig) {
+pub fn wait_past_lead_in(rig: &mut Rig) {
     let all_live = |status: &Status| status.taps.iter().all(|tap| tap.state == TapState::Live);
     rig.cluster.wait_for("hear its taps", LIMIT, all_live).unwrap();
     thread::sleep(IDLE_TIMEOUT + Duration::from_secs(2));
@@ -257,7 +257,7 @@ fn the_time_after_a_pipes_backlog_is_a_gap_since_its_tool_may_have_dropped_frame
 }
 
 /// Asymmetric routes need the reverse path filter off.
-fn enter_namespace() -> bool {
+pub fn enter_namespace() -> bool {
     if !crosstap_testkit::enter_namespace() {
         return false;
     }
@@ -268,7 +268,7 @@ fn enter_namespace() -> bool {
 }
 
 /// A server at 10.9.9.2 in a second namespace. Packets reach it over `out` and return over `back`.
-fn far_listener() -> TcpListener {
+pub fn far_listener() -> TcpListener {
     let near = rustix::thread::gettid().as_raw_nonzero();
     let listen = || {
         assert!(enter_namespace());

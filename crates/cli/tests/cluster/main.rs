@@ -31,6 +31,7 @@ mod silences;
 mod sink;
 mod sites;
 mod spans;
+mod takeovers;
 mod tap_order;
 mod tunnels;
 mod voters;

@@ -5,6 +5,7 @@ mod losses;
 mod refusals;
 mod sessions;
 mod succession;
+mod takeovers;
 mod turns;
 
 use admission::Admission;
@@ -31,11 +32,16 @@ pub(crate) struct Ingest {
     losses: LossHistory,
 }
 
-/// A registered feed's message, which other parts of the node need too.
+/// An agent's message, which other parts of the node need too.
 #[expect(clippy::large_enum_variant, reason = "heartbeats are a large share of the messages")]
 pub(crate) enum Arrival {
     Heartbeat(TapId, Heartbeat),
     Data(RegisteredFeed, Data),
+    /// A successor asks about the agent of its tap, as it has on this link `since` that time. The tap may be undeclared.
+    Holding {
+        tap: Option<TapId>,
+        since: SteadyTime,
+    },
 }
 
 impl Ingest {
@@ -70,6 +76,7 @@ impl Ingest {
     pub fn handle_message(&mut self, cx: &mut Context, link: LinkId, message: ToNode) -> Option<Arrival> {
         match (message, self.sessions.registered(link)) {
             (ToNode::Hello(hello), _) => self.sessions.handle_hello(cx, link, hello),
+            (ToNode::Holding(holding), _) => return self.sessions.handle_holding(cx, link, holding),
             (ToNode::Heartbeat(beat), Some(RegisteredFeed { tap, incarnation })) => {
                 self.sessions.handle_heartbeat(link, &beat);
                 self.refusals.handle_counters(tap, &beat.counters, cx.now);

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 
+use super::Arrival;
 use super::succession::{Departure, Successor};
+use super::takeovers::Takeovers;
 use super::turns::Turns;
 use crate::node::{Context, LinkId, Output, Shards};
 use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
-use crosstap_protocol::messages::{DarkTaps, FeedEnd, Heartbeat, Hello, NodeAddress, ToTap};
+use crosstap_protocol::messages::{DarkTaps, FeedEnd, Heartbeat, Hello, Holding, NodeAddress, ToTap};
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::{LEADER_FIRST_US, RETRY_US, SteadyTime};
 
@@ -17,6 +19,7 @@ use crosstap_timing::{LEADER_FIRST_US, RETRY_US, SteadyTime};
 pub(super) struct TapSessions {
     sessions: BTreeMap<LinkId, TapSession>,
     departures: BTreeMap<TapId, Departure>,
+    takeovers: Takeovers,
     pub dark: DarkTaps,
     /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
@@ -29,6 +32,7 @@ pub(super) struct TapSessions {
 struct TapSession {
     name: String,
     hello: Option<Hello>,
+    holding_since: Option<SteadyTime>,
     /// Known once the cluster state has registered its feed.
     registered: Option<RegisteredFeed>,
     /// Where its input ends, until the cluster state has that.
@@ -63,6 +67,7 @@ struct Review<'a> {
     /// The feeds whose agents are connected, with their taps.
     feeds: Vec<(TapId, u64)>,
     departures: &'a BTreeMap<TapId, Departure>,
+    takeovers: &'a Takeovers,
     dark: &'a DarkTaps,
     nodes: &'a [NodeAddress],
     max_lag_us: u64,
@@ -112,11 +117,28 @@ impl TapSessions {
 
     pub fn handle_hello(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
         let Some(session) = self.sessions.get_mut(&id) else { return };
-        let layout = cx.cluster.layout;
         if session.hello.replace(hello).is_some() {
             cx.emit(Output::CloseTap { link: id });
             self.close(id);
-        } else if (hello.shards, hello.step_us) != (layout.shards, layout.step_us) {
+        } else {
+            self.check_layout(cx, id, hello);
+        }
+    }
+
+    /// A successor with the wrong settings is turned away now, while its predecessor still runs.
+    pub fn handle_holding(&mut self, cx: &mut Context, id: LinkId, holding: Holding) -> Option<Arrival> {
+        self.sessions.get(&id)?;
+        self.check_layout(cx, id, holding.hello);
+        let session = self.sessions.get_mut(&id)?;
+        let tap = session.tap_id(&cx.cluster);
+        tap.into_iter().for_each(|tap| self.takeovers.handle_holding(tap, holding));
+        Some(Arrival::Holding { tap, since: *session.holding_since.get_or_insert(cx.now) })
+    }
+
+    /// Ends the session if its agent cuts slices in another way than the cluster.
+    fn check_layout(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
+        let layout = cx.cluster.layout;
+        if (hello.shards, hello.step_us) != (layout.shards, layout.step_us) {
             let reason = format!(
                 "the cluster has {} shards and {} ms batches, but this tap's configuration says {} and {} ms",
                 layout.shards,
@@ -134,6 +156,9 @@ impl TapSessions {
             (session.end, session.watermark_us) = (beat.end, beat.watermark_us);
             session.covers_until_us = beat.covers_until_us;
             if let Some(RegisteredFeed { tap, incarnation }) = session.registered {
+                if let Some((hello, tally)) = session.hello.zip(beat.tally) {
+                    self.takeovers.handle_tally(tap, hello.feed, tally);
+                }
                 if beat.is_dark {
                     self.dark.insert(tap, incarnation);
                 } else {
@@ -170,6 +195,7 @@ impl TapSessions {
                 .filter_map(|own| Some((own.registered?.tap, own.hello?.feed)))
                 .collect(),
             departures: &self.departures,
+            takeovers: &self.takeovers,
             dark: &self.dark,
             nodes: &self.nodes,
             max_lag_us,
@@ -219,10 +245,10 @@ impl TapSession {
         let goes_on =
             !hello.live && tap.and_then(|tap| tap.until_us).is_some_and(|us| us < self.watermark_us);
         if let Some(reason) = rejection(&cluster, tap, hello, goes_on, review.leads && has_waited) {
-            cx.emit(Output::ToTap {
-                link: id,
-                message: ToTap::Rejected(format!("tap {} {reason}", self.name)),
-            });
+            let farewell =
+                tap_id.zip(tap).and_then(|(id, tap)| review.takeovers.for_predecessor(id, tap, hello));
+            let message = farewell.unwrap_or_else(|| ToTap::Rejected(format!("tap {} {reason}", self.name)));
+            cx.emit(Output::ToTap { link: id, message });
             review.turns.close(id);
             return false;
         }
@@ -273,6 +299,11 @@ impl TapSession {
     fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &mut Review) {
         let is_new =
             self.registered.replace(RegisteredFeed { tap: tap_id, incarnation: tap.incarnation }).is_none();
+        if is_new
+            && let Some(message) = tap.feed.and_then(|feed| review.takeovers.for_successor(tap_id, feed.id))
+        {
+            cx.emit(Output::ToTap { link, message });
+        }
         let (took_over, until_us) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us);
         if std::mem::replace(&mut self.told_until_us, until_us) != until_us || is_new || review.has_news {
             let message = ToTap::Welcome {
@@ -280,6 +311,7 @@ impl TapSession {
                 has_predecessor: tap.incarnation > 1,
                 was_dark: review.dark.get(&tap_id).is_some_and(|&dark| dark < tap.incarnation),
                 from_us: tap.from_us,
+                given_up_us: tap.recovered_from_us,
                 until_us,
                 nodes: review.nodes.to_vec(),
                 version: cx.cluster.version,

@@ -128,6 +128,7 @@ mod tests {
                 ToTap::Welcome {
                     took_over: false,
                     has_predecessor: false,
+                    given_up_us: 0,
                     was_dark: false,
                     from_us: 0,
                     until_us,

@@ -1,6 +1,7 @@
 //! One shard's share of a tap's buffer.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crosstap_slice::Slice;
 
@@ -69,8 +70,14 @@ impl ShardQueue {
         starts_over
     }
 
-    /// The oldest slice, if the cluster has decided on it. `has_predecessor` says that another feed had the tap before.
-    pub fn pop_acked(&mut self, has_predecessor: bool, step_end_us: impl Fn(u64) -> u64) -> Option<Ack> {
+    /// The oldest slice, if the cluster has decided on it. `has_predecessor` says that another feed had the tap before,
+    /// and that feed is known to have delivered the time from `overlap_from_us` on.
+    pub fn pop_acked(
+        &mut self,
+        has_predecessor: bool,
+        overlap_from_us: u64,
+        step_end_us: impl Fn(u64) -> u64,
+    ) -> Option<Ack> {
         let step_start_us = self.oldest_us().filter(|&step_start_us| step_start_us < self.committed_us)?;
         let is_refused = self.refused.contains(step_start_us);
         // What the shard has counted for this step came from an agent that could not read all of it.
@@ -82,11 +89,21 @@ impl ShardQueue {
         // A shard that meets a feed refuses all the time that it has covered, however it did that.
         let is_before_meeting =
             is_refused && self.refused.within(0..step_start_us + 1).next() == Some(0..step_start_us + 1);
+        if is_before_meeting && step_start_us >= overlap_from_us {
+            return Some(Ack { status: AckStatus::Overlap, ..ack });
+        }
         Some(Ack {
             is_doubtful: has_more
                 || (is_before_meeting && (has_predecessor || step_start_us < self.sent_earlier_us)),
             ..ack
         })
+    }
+
+    /// Lets go of the oldest slice whose step starts in `span_us`.
+    pub fn pop_overlap(&mut self, span_us: &Range<u64>) -> Option<Ack> {
+        let index = self.index_from(span_us.start);
+        self.held.get(index).filter(|(step_start_us, _)| span_us.contains(step_start_us))?;
+        self.remove(index, AckStatus::Overlap)
     }
 
     /// Declares a gap at `from_us`, where the tap begins to count, if a slice from before that is held. Connections

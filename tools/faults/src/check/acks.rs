@@ -37,10 +37,14 @@ pub fn check_counters(
     excuses: &Excuses,
     verdict: &mut Verdict,
 ) -> HashMap<SliceId, Sent> {
-    let mut all = HashMap::new();
+    let (mut all, mut overlaps) = (HashMap::new(), HashMap::<_, Vec<_>>::new());
     for agent in &evidence.agents {
         for (id, sent) in check_agent(evidence, agent, verdict) {
             verdict.acknowledged_packets += packets_with(&sent, Some(AckStatus::Counted));
+            if sent.ack == Some(AckStatus::Overlap) {
+                overlaps.entry(id).or_default().push(sent);
+                continue;
+            }
             // Of two agents that both captured a slice, the one that the cluster heard matters.
             let rank = |sent: &Sent| (sent.ack == Some(AckStatus::Counted), sent.ack.is_none(), sent.packets);
             let other = all.get(&id).map(rank);
@@ -51,6 +55,11 @@ pub fn check_counters(
                 all.insert(id, sent);
             }
         }
+    }
+    // If both agents of a takeover have left a slice to the other, no spool has it, so it has to be in the records.
+    for (id, copies) in overlaps.into_iter().filter(|(_, copies)| copies.len() > 1) {
+        let fullest = copies.into_iter().max_by_key(|sent| sent.packets).expect("there are two");
+        all.entry(id).or_insert(Sent { ack: Some(AckStatus::Counted), ..fullest });
     }
     for tap in evidence.samples.iter().flat_map(|sample| &sample.status.taps) {
         let balanced = tap.books.as_ref().is_none_or(balances);

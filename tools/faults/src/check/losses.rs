@@ -52,7 +52,7 @@ pub fn check_spools(evidence: &Evidence, verdict: &mut Verdict) {
         };
         for event in &agent.events {
             if let Event::Ack { shard, step_us, packets, status, wall_us } = *event
-                && status != AckStatus::Counted
+                && matches!(status, AckStatus::Refused | AckStatus::Dropped)
             {
                 let id = SliceId { tap: agent.tap, shard, step_us };
                 let copies = unclaimed.get_mut(&(id, packets)).filter(|copies| **copies > 0);

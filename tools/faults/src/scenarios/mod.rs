@@ -7,6 +7,7 @@ mod partitions;
 mod series;
 mod settings;
 mod strangers;
+mod takeovers;
 mod taps;
 
 use std::time::Duration;
@@ -176,6 +177,10 @@ pub const ALL: &[Scenario] = &[
         taps::too_late,
     ),
     scenario("tap-replaced", USUAL, taps::replace),
+    scenario("takeovers", USUAL, takeovers::all_in_turn),
+    scenario("takeover-after-leader-dies", USUAL, |rig| takeovers::kill_before(rig, Leader)),
+    scenario("takeover-then-leader-dies", USUAL, |rig| takeovers::kill_after(rig, Leader)),
+    scenario("takeover-then-owner-dies", USUAL, |rig| takeovers::kill_after(rig, Member)),
     scenario("tap-overflows", Setup { last_tap: Some("--buffer=400KiB"), ..USUAL }, taps::overflow),
     scenario("tap-dead", USUAL, taps::dead),
     scenario("tap-restarted", USUAL, taps::restart),

@@ -18,7 +18,7 @@ use super::deadlines::BothClocks;
 use crate::median;
 use crate::state::{ClusterState, Tap};
 use crate::worker::Dates;
-use crosstap_protocol::messages::{Heartbeat, LagReport};
+use crosstap_protocol::messages::{Heartbeat, LagReport, Predecessor};
 use crosstap_slice::Grid;
 use crosstap_timing::{
     DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, LINK_TIMEOUT_US, LONG_WAIT_US,
@@ -437,6 +437,26 @@ impl LagTracker {
             tap.given_up_us > 0 && !tap.retired && lag.is_back(present_us, now, self.step_us, self.max_lag_us)
         };
         (0..).zip(self.taps.iter().zip(cluster.taps.iter())).filter(has_returned).map(|(id, _)| id).collect()
+    }
+
+    /// The answer to a successor of `tap` that has been connected `since` that time. What has kept the successor away may
+    /// have kept the running agent away too, so a silence counts only from then.
+    pub fn predecessor(
+        &self,
+        cluster: &ClusterState,
+        tap: Option<TapId>,
+        since: SteadyTime,
+        now: SteadyTime,
+    ) -> Predecessor {
+        let is_awaited =
+            |&id: &usize| cluster.taps[id].is_live() && !self.taps[id].is_given_up && !self.taps[id].hung_up;
+        let awaited = tap.map(usize::from).filter(is_awaited);
+        let heard = awaited.filter(|&id| self.silence_us(id, now) <= RECONNECT_US);
+        Predecessor {
+            is_running: heard.is_some() || (awaited.is_some() && now - since <= RECONNECT_US),
+            host: heard.and_then(|id| Some(self.taps[id].last.as_ref()?.clock?.id.host)),
+            committed_us: cluster.lowest_position_us(),
+        }
     }
 
     /// Whether this process has heard every live tap, those that are given up on included.

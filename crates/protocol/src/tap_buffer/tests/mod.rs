@@ -1,3 +1,4 @@
+mod takeovers;
 mod turns;
 
 use bytes::Bytes;
@@ -24,6 +25,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
                 ToTap::Welcome {
                     took_over: false,
                     has_predecessor: false,
+                    given_up_us: 0,
                     was_dark: false,
                     from_us: 0,
                     until_us: None,
@@ -53,6 +55,7 @@ fn welcome(took_over: bool) -> ToTap {
     ToTap::Welcome {
         took_over,
         has_predecessor: took_over,
+        given_up_us: 0,
         was_dark: false,
         from_us: 0,
         until_us: None,
@@ -281,6 +284,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
             ToTap::Welcome {
                 took_over: false,
                 has_predecessor: false,
+                given_up_us: 0,
                 was_dark: false,
                 from_us: 0,
                 until_us: None,
@@ -364,6 +368,7 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
         let welcome = ToTap::Welcome {
             took_over: false,
             has_predecessor: false,
+            given_up_us: 0,
             was_dark: false,
             from_us: 0,
             until_us: None,

@@ -1,0 +1,81 @@
+//! The file in which a successor says what it holds. During an upgrade it can tell no node, since they speak another
+//! release's protocol.
+
+use std::fs::{File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail};
+use crosstap_protocol::tap_buffer::TapBuffer;
+use serde::{Deserialize, Serialize};
+
+/// Every note is padded to this length, so that one write replaces the whole of the one before.
+const NOTE_BYTES: usize = 512;
+
+/// The content of `.TAP.hold` in the spool directory, in JSON. It is hidden, so `analyze` passes it over.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldNote {
+    pub tap: String,
+    pub feed: u64,
+    /// From this capture time on it has every packet. `None` unless its latest batch is whole, and once it no longer holds.
+    pub from_us: Option<u64>,
+    /// The end of its latest batch.
+    pub until_us: u64,
+    /// For how long its buffer can hold traffic like the present. `None` if there is none.
+    pub lasts_us: Option<u64>,
+}
+
+impl HoldNote {
+    pub(crate) fn of(tap: &str, feed: u64, buffer: &TapBuffer) -> HoldNote {
+        let (from_us, until_us, lasts_us) =
+            (buffer.holds_from_us(), buffer.captured_us(), buffer.can_hold_us());
+        HoldNote { tap: tap.into(), feed, from_us, until_us, lasts_us }
+    }
+}
+
+/// The note's file. It is locked while the agent holds, which keeps a second successor from waiting beside the first.
+pub(crate) struct HoldFile {
+    path: PathBuf,
+    file: File,
+    written: HoldNote,
+    has_failed: bool,
+}
+
+impl HoldFile {
+    pub fn create(spool_dir: &Path, note: HoldNote) -> anyhow::Result<HoldFile> {
+        let path = spool_dir.join(format!(".{}.hold", note.tap));
+        let describe = || path.display().to_string();
+        let file =
+            File::options().write(true).create(true).truncate(false).open(&path).with_context(describe)?;
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => {
+                bail!("another agent is already waiting to take over tap {}", note.tap)
+            }
+            locked => locked.with_context(describe)?,
+        }
+        write(&file, &note).with_context(describe)?;
+        Ok(HoldFile { path, file, written: note, has_failed: false })
+    }
+
+    /// Trouble is logged once, and never stops the tap. A check then finds the note out of date.
+    pub fn update(&mut self, note: HoldNote) {
+        if note != self.written
+            && let Err(error) = write(&self.file, &note)
+            && !std::mem::replace(&mut self.has_failed, true)
+        {
+            tracing::warn!("{}: {error}", self.path.display());
+        }
+        self.written = note;
+    }
+}
+
+impl Drop for HoldFile {
+    fn drop(&mut self) {
+        self.update(HoldNote { from_us: None, ..self.written.clone() });
+    }
+}
+
+fn write(file: &File, note: &HoldNote) -> io::Result<()> {
+    file.write_all_at(format!("{:NOTE_BYTES$}\n", serde_json::to_string(note)?).as_bytes(), 0)
+}

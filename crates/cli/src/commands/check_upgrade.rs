@@ -1,0 +1,183 @@
+//! `crosstap check-upgrade`: whether the next step of an upgrade is safe.
+//!
+//! No release speaks another's protocol. So this reads what the running release's `status --json` has printed, and the
+//! notes that the new agents keep on their hosts.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use crosstap_agent::{HoldNote, wall_us};
+use crosstap_protocol::status::TapState;
+use crosstap_timing::{DEFAULT_BATCH_US, SECOND};
+use serde::Deserialize;
+
+/// A status whose committed time is older than this is from long ago, or from a cluster that is in trouble.
+const OLDEST_STATUS_US: u64 = 60 * SECOND;
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  crosstap status --json --config cluster >status.json     # with the release that the nodes run
+  for host in $TAP_HOSTS; do ssh $host 'cat /var/lib/crosstap/tap-*/.*.hold'; done >notes
+  crosstap check-upgrade stop-nodes status.json notes")]
+pub struct Args {
+    /// The step that is next. The exit status is 0 if it is safe
+    step: Step,
+    /// What `crosstap status --json` has just printed
+    status: PathBuf,
+    /// The files .TAP.hold from the new agents' spool directories, fetched after the status. They may be joined
+    #[arg(required = true)]
+    notes: Vec<PathBuf>,
+    /// The longest that it will take from now until the new nodes are ready
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = crosstap_duration::parse_duration)]
+    downtime: Duration,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Step {
+    /// Safe once every live tap's new agent holds all that the shards have yet to commit, and has room for the downtime
+    StopNodes,
+    /// Safe once every new agent feeds the new nodes
+    StopOldAgents,
+}
+
+/// The part of the status that every release prints alike.
+#[derive(Deserialize)]
+struct PrintedStatus {
+    ready: bool,
+    committed_us: u64,
+    taps: Vec<PrintedTap>,
+}
+
+#[derive(Deserialize)]
+struct PrintedTap {
+    name: String,
+    state: TapState,
+    feed: Option<u64>,
+}
+
+struct Upgrade {
+    status: PrintedStatus,
+    notes: Vec<HoldNote>,
+    now_us: u64,
+    downtime_us: u64,
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let status = serde_json::from_str(&read(&args.status)?)
+        .with_context(|| format!("{} is not from `crosstap status --json`", args.status.display()))?;
+    let mut notes = Vec::new();
+    for path in &args.notes {
+        for note in serde_json::Deserializer::from_str(&read(path)?).into_iter() {
+            notes.push(note.with_context(|| format!("{} is not an agent's note", path.display()))?);
+        }
+    }
+    let upgrade =
+        Upgrade { status, notes, now_us: wall_us(), downtime_us: args.downtime.as_micros().try_into()? };
+    let obstacles = upgrade.obstacles(args.step);
+    ensure!(obstacles.is_empty(), "not safe:\n  {}", obstacles.join("\n  "));
+    let mut out = std::io::stdout();
+    for tap in upgrade.status.taps.iter().filter(|tap| tap.state == TapState::Missing) {
+        writeln!(out, "tap {} is missing, and has a gap whatever you do", tap.name)?;
+    }
+    Ok(match args.step {
+        Step::StopNodes => {
+            writeln!(out, "safe: stop the nodes now, and have them ready within {:?}", args.downtime)
+        }
+        Step::StopOldAgents => writeln!(out, "safe: stop the old agents"),
+    }?)
+}
+
+fn read(path: &Path) -> anyhow::Result<String> {
+    std::fs::read_to_string(path).with_context(|| path.display().to_string())
+}
+
+impl Upgrade {
+    fn obstacles(&self, step: Step) -> Vec<String> {
+        if !self.status.ready {
+            return vec!["the cluster is not ready".into()];
+        }
+        let age_us = self.now_us.saturating_sub(self.status.committed_us);
+        if age_us > OLDEST_STATUS_US && self.status.taps.iter().any(|tap| tap.state == TapState::Live) {
+            return vec![format!("the status is old, or commits trail by {} s", age_us / SECOND)];
+        }
+        let obstacle = |tap: &PrintedTap| {
+            let note = self.notes.iter().filter(|note| note.tap == tap.name).max_by_key(|note| note.until_us);
+            let reason = match (tap.state, note, step) {
+                (TapState::Silent, ..) => Some("is silent, and may be given up on".into()),
+                (TapState::Awaited | TapState::File | TapState::Finished | TapState::Retired, ..) => None,
+                (TapState::Missing, None, _) | (TapState::Missing, _, Step::StopNodes) => None,
+                (TapState::Live, None, _) => Some("has no note from an agent with --take-over".into()),
+                (TapState::Live, Some(note), Step::StopNodes) => self.why_not_held(note),
+                (_, Some(note), Step::StopOldAgents) => {
+                    (tap.feed != Some(note.feed)).then(|| "has not been taken over by its new agent".into())
+                }
+            };
+            Some(format!("tap {} {}", tap.name, reason?))
+        };
+        self.status.taps.iter().filter_map(obstacle).collect()
+    }
+
+    fn why_not_held(&self, note: &HoldNote) -> Option<String> {
+        let committed_us = self.status.committed_us;
+        // The nodes may commit a batch just before the note has it.
+        let is_current = note.until_us.saturating_add(DEFAULT_BATCH_US) >= committed_us;
+        let Some(from_us) = note.from_us.filter(|_| is_current) else {
+            return Some(
+                "has no new agent that holds all its packets, or that agent's note is older than the status"
+                    .into(),
+            );
+        };
+        if from_us >= committed_us {
+            return Some("has a new agent whose packets do not reach back before the committed time".into());
+        }
+        let needed_us = self.now_us.saturating_sub(committed_us).saturating_add(self.downtime_us);
+        note.lasts_us.filter(|&lasts_us| lasts_us < needed_us).map(|lasts_us| {
+            let [lasts_s, needed_s] = [lasts_us / SECOND, needed_us.div_ceil(SECOND)];
+            format!("has to hold {needed_s} s, but its new agent's --buffer lasts for {lasts_s} s")
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The one obstacle, if any, after a change to an upgrade in which the nodes may be stopped.
+    fn obstacle(step: Step, change: fn(&mut Upgrade)) -> String {
+        let taps = vec![PrintedTap { name: "a".into(), state: TapState::Live, feed: Some(1) }];
+        let (from_us, lasts_us) = (Some(98 * SECOND), Some(34 * SECOND));
+        let mut upgrade = Upgrade {
+            status: PrintedStatus { ready: true, committed_us: 100 * SECOND, taps },
+            notes: vec![HoldNote { tap: "a".into(), feed: 2, from_us, until_us: 102 * SECOND, lasts_us }],
+            now_us: 104 * SECOND,
+            downtime_us: 30 * SECOND,
+        };
+        change(&mut upgrade);
+        upgrade.obstacles(step).concat()
+    }
+
+    #[test]
+    fn nodes_may_stop_only_while_every_live_tap_is_held_with_room_to_spare() {
+        let obstacle = |change| obstacle(Step::StopNodes, change);
+        assert_eq!(obstacle(|_| {}), "");
+        assert!(obstacle(|it| it.notes[0].from_us = Some(100 * SECOND)).contains("do not reach back"));
+        assert!(obstacle(|it| it.downtime_us += 1).contains("lasts for 34 s"));
+        assert!(obstacle(|it| it.notes[0].until_us = 96 * SECOND).contains("no new agent"));
+        assert!(obstacle(|it| it.notes[0].from_us = None).contains("no new agent"));
+        assert!(obstacle(|it| it.notes[0].tap = "b".into()).contains("no note"));
+        assert!(obstacle(|it| it.status.taps[0].state = TapState::Silent).contains("silent"));
+        assert!(obstacle(|it| it.status.ready = false).contains("not ready"));
+        assert!(obstacle(|it| it.now_us += 60 * SECOND).contains("status is old"));
+        assert_eq!(obstacle(|it| (it.status.taps[0].state, it.notes) = (TapState::Missing, Vec::new())), "");
+    }
+
+    #[test]
+    fn old_agents_may_stop_only_once_the_new_ones_have_their_taps() {
+        let obstacle = |change| obstacle(Step::StopOldAgents, change);
+        assert!(obstacle(|_| {}).contains("not been taken over"));
+        assert!(obstacle(|it| it.status.taps[0].state = TapState::Missing).contains("not been taken over"));
+        assert_eq!(obstacle(|it| it.status.taps[0].feed = Some(2)), "");
+    }
+}

@@ -1,0 +1,117 @@
+//! A successor's wait beside the tap's running agent, until it can replace that one without a gap.
+//!
+//! Once a new feed is registered, any shard may ask it for all time since the shard's last commit. So the successor
+//! captures and holds its batches, and registers only when every shard has committed the time that it lacks.
+
+use std::collections::BTreeMap;
+
+use crosstap_slice::Batch;
+use crosstap_timing::{NEW_LINK_US, SECOND, SteadyTime};
+
+use crate::messages::Predecessor;
+
+/// A capture that keeps losing frames, or whose mirror is dark, never becomes whole. It takes over all the same once
+/// the cluster has committed this much of its time.
+const PATIENCE_US: u64 = 60 * SECOND;
+
+pub(super) struct Hold {
+    /// The [host](crate::clock::ClockId::host) whose clock stamps this agent's frames.
+    host: u64,
+    /// The end of the first batch.
+    began_us: Option<u64>,
+    /// The start of the first whole batch.
+    first_whole_us: Option<u64>,
+    /// The end of the latest batch.
+    captured_us: u64,
+    /// The end of the latest time that the buffer lacks.
+    lacks_until_us: u64,
+    /// The most that any node has said.
+    committed_us: u64,
+    /// For each connected node that has answered, whether it counts on the predecessor.
+    answers: BTreeMap<usize, bool>,
+    first_answer_at: SteadyTime,
+    has_other_clock: bool,
+}
+
+impl Hold {
+    pub fn new(host: u64) -> Hold {
+        Hold {
+            host,
+            began_us: None,
+            first_whole_us: None,
+            captured_us: 0,
+            lacks_until_us: 0,
+            committed_us: 0,
+            answers: BTreeMap::new(),
+            first_answer_at: SteadyTime::ZERO,
+            has_other_clock: false,
+        }
+    }
+
+    /// The first batch never counts as whole, since the capture began somewhere within it.
+    pub fn handle_batch(&mut self, batch: &Batch) {
+        if self.began_us.is_none() || batch.lossy {
+            self.handle_lack(batch.to_us);
+        } else {
+            self.first_whole_us.get_or_insert(batch.from_us);
+        }
+        self.began_us.get_or_insert(batch.to_us);
+        self.captured_us = batch.to_us;
+    }
+
+    /// The buffer lacks packets from before `until_us`.
+    pub fn handle_lack(&mut self, until_us: u64) {
+        self.lacks_until_us = self.lacks_until_us.max(until_us);
+    }
+
+    /// The batches so far were on a wrong clock, and are gone.
+    pub fn start_over(&mut self) {
+        (self.began_us, self.first_whole_us, self.captured_us, self.lacks_until_us) = (None, None, 0, 0);
+    }
+
+    /// From when on the buffer has every packet. `None` unless the latest batch is whole, since a lack may go on in
+    /// the open one. The lack before the capture's start always does.
+    pub fn whole_from_us(&self) -> Option<u64> {
+        (self.captured_us > self.lacks_until_us).then_some(self.lacks_until_us)
+    }
+
+    /// From when on it may have run beside a predecessor. One that stopped just before this agent began has closed the
+    /// step of that start without all its packets.
+    pub fn beside_from_us(&self) -> u64 {
+        self.first_whole_us
+            .map_or(u64::MAX, |whole_us| if whole_us < self.committed_us { 0 } else { whole_us })
+    }
+
+    pub fn handle_answer(&mut self, node: usize, predecessor: Predecessor, now: SteadyTime) {
+        if self.answers.is_empty() {
+            self.first_answer_at = now;
+        }
+        self.answers.insert(node, predecessor.is_running);
+        self.committed_us = self.committed_us.max(predecessor.committed_us);
+        self.has_other_clock |= predecessor.host.is_some_and(|host| host != self.host);
+    }
+
+    pub fn handle_disconnected(&mut self, node: usize) {
+        self.answers.remove(&node);
+    }
+
+    pub fn has_running_predecessor(&self) -> bool {
+        self.answers.values().any(|&is_running| is_running)
+    }
+
+    /// Whether the predecessor stamps its frames by another host's clock.
+    pub fn has_other_clock(&self) -> bool {
+        self.has_other_clock
+    }
+
+    /// Whether there is nothing left to wait for. `nodes` is how many the agent knows.
+    pub fn is_over(&self, nodes: usize, now: SteadyTime) -> bool {
+        // One whole batch has to be committed too, so that the two agents have one to compare.
+        let is_covered = self.whole_from_us().is_some_and(|from_us| from_us < self.committed_us);
+        let has_waited = self.began_us.is_some_and(|began_us| began_us + PATIENCE_US < self.committed_us);
+        // The first node to answer may be the only one that has lost the predecessor.
+        let has_heard_enough = 2 * self.answers.len() > nodes || now >= self.first_answer_at + NEW_LINK_US;
+        let is_vacant = has_heard_enough && !self.has_running_predecessor();
+        !self.answers.is_empty() && (is_covered || has_waited || is_vacant)
+    }
+}

@@ -1,0 +1,129 @@
+//! The buffer's part in a takeover, on both sides: the successor's, and that of the agent which it replaces.
+//!
+//! For some seconds both capture the same packets. Each lets go of those that are the other's to deliver, as *overlap*.
+
+use crosstap_slice::{Batch, Grid};
+use crosstap_timing::SteadyTime;
+
+use super::hold::Hold;
+use super::seam::Seam;
+use super::{ShardQueue, TapBuffer};
+use crate::messages::Tally;
+
+/// A successor keeps this part of its buffer free: for the batch that is being filled, and for what it captures between
+/// registering and its first acks.
+const RESERVE_DIVISOR: u64 = 4;
+
+impl TapBuffer {
+    /// Makes this agent a successor, which registers no feed until [`take_over`](Self::take_over). Call it before
+    /// anything else. `host` is that of the agent's [`ClockId`](crate::clock::ClockId).
+    pub fn hold(&mut self, host: u64) {
+        assert!(self.hello.live && self.captured_us == 0, "only a live feed can hold, and from its start");
+        (self.hold, self.seam, self.is_holding) = (Some(Hold::new(host)), Some(Seam::default()), true);
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.is_holding
+    }
+
+    /// Whether it holds, and a node says that the tap's agent is running.
+    pub fn waits_for_predecessor(&self) -> bool {
+        self.is_holding && self.hold.as_ref().is_some_and(Hold::has_running_predecessor)
+    }
+
+    /// From when on a successor that no node has welcomed yet has every packet.
+    pub fn holds_from_us(&self) -> Option<u64> {
+        self.hold.as_ref()?.whole_from_us()
+    }
+
+    /// For how long a successor can hold its traffic, at the mean rate of what it holds now. `None` if that is nothing.
+    pub fn can_hold_us(&self) -> Option<u64> {
+        let held_us = self.captured_us - self.oldest_us()?;
+        let most_us = u128::from(held_us) * u128::from(self.hold_limit_bytes()) / u128::from(self.held_bytes);
+        Some(most_us.try_into().unwrap_or(u64::MAX))
+    }
+
+    /// Whether it is time to call [`take_over`](Self::take_over).
+    pub fn may_take_over(&self, now: SteadyTime) -> bool {
+        self.is_holding && self.hold.as_ref().is_some_and(|hold| hold.is_over(self.nodes.len(), now))
+    }
+
+    /// Asks every node to register the feed, which ends the predecessor.
+    pub fn take_over(&mut self) {
+        self.is_holding = false;
+        self.send_heartbeats();
+    }
+
+    /// If a successor has replaced this agent, from when on that one has every packet.
+    pub fn replaced_from_us(&self) -> Option<u64> {
+        self.replaced_from_us
+    }
+
+    /// Lets go of the slices from `from_us` on, which the tap's other agent delivers. Call it only at the agent's end.
+    pub fn leave_to_other_agent(&mut self, from_us: u64) {
+        self.release_overlap(from_us..u64::MAX);
+    }
+
+    /// Call it before the batch's slices are queued.
+    pub(super) fn note_for_takeover(&mut self, batch: &Batch) {
+        let tally = Tally { end_us: batch.to_us, packets: batch.packets() };
+        self.tally = self.hello.live.then_some(tally);
+        self.seam.iter_mut().for_each(|seam| seam.add_own(tally));
+        self.mark_mismatches();
+        let Some(hold) = &mut self.hold else { return };
+        hold.handle_batch(batch);
+        if self.was_busy && batch.from_us < self.first_frame_us {
+            hold.handle_lack(batch.to_us);
+        }
+    }
+
+    /// A successor makes room by giving up its oldest steps, in all shards alike. Most likely they were committed long
+    /// ago. They are declared a gap, which a shard heeds only if it still lacks that time.
+    pub(super) fn discard_oldest_held(&mut self) {
+        while self.held_bytes > self.hold_limit_bytes()
+            && let Some(hold) = &mut self.hold
+            && let Some(oldest_us) = self.queues.iter().filter_map(ShardQueue::oldest_us).min()
+        {
+            let until_us = (oldest_us + self.hello.step_us).min(self.captured_us);
+            hold.handle_lack(until_us);
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..until_us));
+            self.release_overlap(0..until_us);
+        }
+    }
+
+    /// A node has welcomed the feed. The shards have had its predecessor's packets from `fed_from_us` on, if it had one.
+    pub(super) fn end_hold(&mut self, fed_from_us: Option<u64>) {
+        let Some(hold) = self.hold.take() else { return };
+        self.overlap_from_us = fed_from_us.unwrap_or(u64::MAX).max(hold.beside_from_us());
+        // Two clocks put many frames into different batches, whose tallies may agree by chance. Each shard changes
+        // feeds where the predecessor's slices end, which can be a batch ahead of this agent's.
+        if hold.has_other_clock() {
+            let present_us = self.captured_us + self.source_delay_us + self.hello.step_us;
+            let until_us = Grid::new(self.hello.step_us).ceil(present_us) + self.hello.step_us;
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..until_us));
+        }
+    }
+
+    /// Declares a gap at the end of each batch in which the predecessor had other packets.
+    pub(super) fn mark_mismatches(&mut self) {
+        while let Some(line_us) = self.seam.as_mut().and_then(Seam::poll_mismatch) {
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(line_us..line_us + 1));
+        }
+    }
+
+    fn release_overlap(&mut self, span_us: std::ops::Range<u64>) {
+        for shard in 0..self.queues.len() {
+            while let Some(ack) = self.queues[shard].pop_overlap(&span_us) {
+                self.record_ack(ack);
+            }
+        }
+    }
+
+    fn oldest_us(&self) -> Option<u64> {
+        self.queues.iter().filter_map(ShardQueue::oldest_us).min()
+    }
+
+    fn hold_limit_bytes(&self) -> u64 {
+        self.capacity.bytes() - self.capacity.bytes() / RESERVE_DIVISOR
+    }
+}
