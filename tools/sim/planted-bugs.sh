@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Plants one bug at a time in a scratch clone, and prints which checkers catch it in 300 seeds.
+# Plants one bug at a time in a scratch clone, and prints which checkers catch it in 300 seeds, or in a named scenario.
 # Fails if one goes uncaught. With an argument, only those whose names contain it.
 set -euo pipefail
 only=${1:-} status=0
@@ -9,17 +9,26 @@ scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 git clone -q "$(git rev-parse --show-toplevel)" "$scratch"
 cd "$scratch"
+export RUSTFLAGS=-Awarnings
+
+# Prints the checker of each failure, in the seeds from a first one on or in the simulator's test of that name.
+failures() {
+    if [[ $1 == [0-9]* ]]; then
+        target/checked/crosstap-sim seeds "$1" 300 2>/dev/null | sed -nE 's/^seed [0-9]+: ([A-Za-z]+).*/\1/p'
+    else
+        cargo test -q --profile checked -p crosstap-sim --lib "$1" 2>&1 | sed -nE 's/.*Err. value: ([A-Za-z]+).*/\1/p'
+    fi
+}
 
 plant() {
-    local name=$1 file=crates/$2 edit=$3 first=${4:-0} caught
+    local name=$1 file=crates/$2 edit=$3 scenarios=${4:-0} caught
     [[ $name == *"$only"* ]] || return 0
     perl -0pi -e "$edit" "$file"
-    if git diff --quiet || ! RUSTFLAGS=-Awarnings cargo build -q --profile checked -p crosstap-sim; then
+    if git diff --quiet || ! cargo build -q --profile checked -p crosstap-sim; then
         echo "$name: the code has changed, and the edit no longer applies"
         status=1
     else
-        caught=$( (target/checked/crosstap-sim seeds "$first" 300 2>/dev/null || true) |
-            sed -nE 's/^seed [0-9]+: ([A-Za-z]+).*/\1/p' | sort | uniq -c | xargs)
+        caught=$( (failures "$scenarios" || true) | sort | uniq -c | xargs)
         echo "$name: ${caught:-NOT CAUGHT}"
         [[ $caught ]] || status=1
     fi
@@ -44,7 +53,7 @@ plant "waiting: 12 s too long" $lag 's/> self.max_lag_us;/> self.max_lag_us + 12
 plant "waiting: giving up trails by max-lag" $lag 's/give_up_us = present_us;/give_up_us = present_us - self.max_lag_us;/' $silent
 plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_up &= /'
 plant "waiting: any closed link means a dead agent" $lag 's/now - lag.heard_at < PROMPT_CLOSE_US/true/' $silent
-plant "waiting: one node may give up a tap" $monitor 's/is_most\(backers.count\(\)\)/true/' $silent
+plant "waiting: one node may give up a tap" $monitor 's/is_most\(backers.count\(\)\)/true/' one_owner_that_misses_a_tap
 plant "evictions go uncounted" cluster/src/worker/counters.rs 's/self.totals.evicted_records \+= [^;]*;//'
 plant "waiting: a give-up goes on after the tap is back" $lag 's/if is_overdue \|\| report.hung_up/if tap.given_up_us > 0 || is_overdue || report.hung_up/' $silent
 plant "a record is called ambiguous" cluster/src/worker/output.rs \

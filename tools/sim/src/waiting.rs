@@ -103,6 +103,17 @@ fn a_tap_that_stalls_within_max_lag_costs_no_packet_and_no_deadline() {
     }
 }
 
+/// With the default settings such a node is fenced long before it would vote to give the tap up. Here it votes first.
+#[test]
+fn one_owner_that_misses_a_tap_for_over_max_lag_cannot_give_it_up() {
+    for node in [None, Some(4)] {
+        let mut scenario = scenario(3 * SECOND, vec![fault(&(Kind::CutFromOneTap, node, 30, 20))]);
+        scenario.tuning.failure_timeout_us = 5 * SECOND;
+        let Outcome { figures, given_up, refused, .. } = play_scenario(&scenario);
+        assert_eq!((figures.is_whole, given_up.len(), refused.len()), (true, 0, 0));
+    }
+}
+
 #[test]
 fn a_site_that_is_cut_off_for_20_s_costs_no_packet_and_no_deadline() {
     for node in [None, Some(0), Some(1), Some(2)] {
