@@ -23,7 +23,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
-pub use crate::boot::{Founding, LoggedSink, Mark, Marks};
+pub use crate::boot::{Founding, LoggedSink, Marks};
 use crate::driver::{Driver, Local};
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;

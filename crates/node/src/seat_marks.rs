@@ -3,11 +3,11 @@
 //! Every running node keeps `NAME.mark` there. `NAME.voter` is empty, and is written before that node gets a vote.
 //! They prove nothing in a sink that the cluster [has left](crate::left_sinks).
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use crosstap_consensus::{LoggedSink, Mark, Marks};
+use crosstap_consensus::{LoggedSink, Marks};
 use crosstap_export::layout::NODES;
 use crosstap_sink::{Sink, SinkError};
 use futures::future::BoxFuture;
@@ -37,12 +37,12 @@ impl SeatMarks {
 impl Marks for SeatMarks {
     /// The configuration's sink comes first, since an old log may name one that the cluster has left. But a file that
     /// is ahead of `admin move-sink`, or behind it, must not keep the node from starting.
-    fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+    fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeSet<String>, String>> {
         Box::pin(async move {
             let marker = self.sink.marker_name();
             let (mut sink, mut files) = (&self.unchecked, files_in(&self.unchecked).await);
             let is_decisive = files.as_ref().is_ok_and(|files| match noted_moves(files, &marker) {
-                0 => highest_marks(files).contains_key(self.sink.node()),
+                0 => marked_nodes(files).contains(self.sink.node()),
                 moves => moves > logged.moves,
             });
             if let Some(address) = logged.address.filter(|address| !is_decisive && address != sink.address())
@@ -62,7 +62,7 @@ impl Marks for SeatMarks {
                     sink.location(&format!("{NODES}/*.moved"))
                 ));
             }
-            Ok(highest_marks(&files))
+            Ok(marked_nodes(&files))
         })
     }
 
@@ -92,12 +92,12 @@ async fn bounded<T>(sink: &Sink, request: impl Future<Output = Result<T, SinkErr
     answer.map_err(|_| format!("the sink {address} does not answer"))?.map_err(|error| error.to_string())
 }
 
-fn highest_marks(paths: &[String]) -> BTreeMap<String, Mark> {
-    let named = |ending, mark| {
-        let names = paths.iter().filter_map(move |path| path.rsplit('/').next()?.strip_suffix(ending));
-        names.map(move |name| (name.to_owned(), mark))
-    };
-    named(".mark", Mark::Member).chain(named(".voter", Mark::Voter)).collect()
+fn marked_nodes(paths: &[String]) -> BTreeSet<String> {
+    let files = paths.iter().filter_map(|path| path.rsplit('/').next());
+    files
+        .filter_map(|file| file.strip_suffix(".mark").or(file.strip_suffix(".voter")))
+        .map(String::from)
+        .collect()
 }
 
 #[cfg(test)]
@@ -105,8 +105,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_voters_mark_outranks_a_members_and_other_files_are_no_marks() {
-        let paths = ["a.b.mark", "n1.voter", "n1.mark", "notes.txt"].map(|name| format!("{NODES}/{name}"));
-        assert_eq!(highest_marks(&paths), [("a.b".into(), Mark::Member), ("n1".into(), Mark::Voter)].into());
+    fn either_mark_names_a_node_and_other_files_are_no_marks() {
+        let paths = ["a.b.mark", "n1.voter", "notes.txt"].map(|name| format!("{NODES}/{name}"));
+        assert_eq!(marked_nodes(&paths), ["a.b".into(), "n1".into()].into());
     }
 }

@@ -1,9 +1,9 @@
 //! What the only voter has to prove before it takes part.
 //!
-//! No other voter can tell it that its disk is a copy, or is from before the cluster got more voters. So it starts only at
-//! the address in its log, and only if the sink shows no voter that its log does not account for.
+//! No other voter can tell it that its disk is a copy, or is old. So it starts only at the address in its log, and
+//! only once every node that the sink knows of has shown how far its own log goes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use futures::future::BoxFuture;
 
@@ -14,10 +14,10 @@ use crate::{Machine, Peer};
 
 /// The marks that nodes leave in the sink, which is not rolled back with any node's disk. Errors are for the operator.
 pub trait Marks: Send + Sync {
-    /// Each node's highest mark. It fails if the sink is away, or shows that the log is out of date, and says what to do.
-    fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>>;
+    /// The nodes that have run, or have been given a vote. It fails if the sink is away, or shows that the log is out of date, and says what to do.
+    fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeSet<String>, String>>;
 
-    /// Leaves [`Mark::Voter`] for this node, durably.
+    /// Marks a node that is to get a vote, durably.
     fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>>;
 }
 
@@ -28,14 +28,6 @@ pub struct LoggedSink {
     pub address: Option<String>,
     /// How often it has been moved.
     pub moves: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Mark {
-    /// The node has run.
-    Member,
-    /// It has been given a vote.
-    Voter,
 }
 
 /// Whether this is the report of an only voter whose log holds nothing but the founding. It may lack its mark.
@@ -49,7 +41,7 @@ pub fn check_seat<M: Machine>(
     state: &M,
     seeds: &[Peer],
     poll: &Poll,
-    marks: Result<BTreeMap<String, Mark>, String>,
+    marks: Result<BTreeSet<String>, String>,
 ) -> Result<(), String> {
     let (me, peers) = (poll.me.as_str(), state.peers());
     if let (Some(own), Some(logged)) = (named(seeds, me), named(&peers, me))
@@ -64,7 +56,7 @@ pub fn check_seat<M: Machine>(
 
     let unproven = "this node is the only voter, and only the sink can show that its disk is current";
     let marks = marks.map_err(|error| format!("{unproven}: {error}, or see --force-vote"))?;
-    if !marks.contains_key(me) && !is_new(&poll.reports[&poll.me]) {
+    if !marks.contains(me) && !is_new(&poll.reports[&poll.me]) {
         return Err(format!(
             "{unproven}, but it has no mark of this node, so the sink is unmounted or was emptied; bring it \
              back, or if it was emptied, create the empty file nodes/{me}.mark in it, or see --force-vote"
@@ -74,9 +66,8 @@ pub fn check_seat<M: Machine>(
     let is_later_voter =
         |seed: &&Peer| seed.voter && !named(&peers, &seed.name).is_some_and(|peer| peer.voter);
     let in_file = seeds.iter().filter(is_later_voter).map(|seed| seed.name.as_str());
-    let in_sink = marks.iter().filter(|&(name, &mark)| mark == Mark::Voter || named(&peers, name).is_none());
-    let witnesses =
-        in_file.chain(in_sink.map(|(name, _)| name.as_str())).filter(|name| !state.has_retired(name));
+    // A node without a vote counts too: its log may have commits that this disk has lost.
+    let witnesses = in_file.chain(marks.iter().map(String::as_str)).filter(|name| !state.has_retired(name));
     let silent: BTreeSet<_> =
         witnesses.map(Name::from).filter(|name| !poll.reports.contains_key(name)).collect();
     if silent.is_empty() {
@@ -84,7 +75,7 @@ pub fn check_seat<M: Machine>(
     }
     Err(format!(
         "there is no answer from {}, which the configuration or the marks in the sink's nodes/ name, and this \
-         node's disk may be from before they voted; if that is for good, see --force-vote",
+         node's disk may be older than theirs; if that is for good, see --force-vote",
         list(&Vec::from_iter(silent))
     ))
 }

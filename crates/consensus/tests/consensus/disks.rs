@@ -154,13 +154,13 @@ fn a_lone_voter_that_was_given_a_stale_log_names_the_node_with_a_fresher_one() {
     cluster.converge(0..2);
     cluster.kill([0]);
     fs::write(cluster.log_file(0), stale).unwrap();
-    cluster.start([0]);
+    cluster.start([0, 2]);
     let names_it =
         || cluster.readiness(0).obstacle().is_some_and(|why| why.contains("n1 has a fresher Raft log"));
     wait_until("it names the node", names_it);
     cluster.kill([0]);
     fs::copy(cluster.log_file(1), cluster.log_file(0)).unwrap();
-    cluster.start([0, 2]);
+    cluster.start([0]);
     cluster.add(0);
     cluster.converge(0..3);
 }

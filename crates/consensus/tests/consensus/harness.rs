@@ -1,7 +1,7 @@
 //! A cluster in one process, over real TLS on loopback. Each node has a runtime of its own, so that it can be
 //! killed or paused like a process.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, mpsc};
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_config::{Config, Identity, NodeEntry};
-use crosstap_consensus::{Consensus, Error, Machine, Mark, Marks, Options, Peer, Readiness};
+use crosstap_consensus::{Consensus, Error, Machine, Marks, Options, Peer, Readiness};
 use crosstap_net::Tls;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -60,27 +60,23 @@ impl Machine for Ledger {
 }
 
 /// The marks in a sink. It has `None` while it is away.
-pub struct Sink(pub Mutex<Option<BTreeMap<String, Mark>>>);
+pub struct Sink(pub Mutex<Option<BTreeSet<String>>>);
 
 impl Sink {
-    fn add(&self, name: &str, mark: Mark) -> Result<(), String> {
+    fn add(&self, name: &str) -> Result<(), String> {
         let mut marks = self.0.lock().unwrap();
-        let highest = marks.as_mut().ok_or("the sink is away")?.entry(name.into()).or_insert(mark);
-        *highest = mark.max(*highest);
+        marks.as_mut().ok_or("the sink is away")?.insert(name.into());
         Ok(())
     }
 }
 
 impl Marks for Sink {
-    fn read(
-        &self,
-        _: crosstap_consensus::LoggedSink,
-    ) -> BoxFuture<'_, Result<BTreeMap<String, Mark>, String>> {
+    fn read(&self, _: crosstap_consensus::LoggedSink) -> BoxFuture<'_, Result<BTreeSet<String>, String>> {
         ready(self.0.lock().unwrap().clone().ok_or("the sink is away".into())).boxed()
     }
 
     fn add_voter(&self, name: &str) -> BoxFuture<'_, Result<(), String>> {
-        ready(self.add(name, Mark::Voter)).boxed()
+        ready(self.add(name)).boxed()
     }
 }
 
@@ -172,7 +168,7 @@ impl Cluster {
             ballast: Vec::new(),
             threads_per_node: 1,
             confirmed: BTreeSet::new(),
-            sink: Arc::new(Sink(Mutex::new(Some(BTreeMap::new())))),
+            sink: Arc::new(Sink(Mutex::new(Some(BTreeSet::new())))),
             next_number: 0,
             nodes: (0..count).map(node).collect(),
             cuts: watch::Sender::default(),
@@ -385,7 +381,7 @@ impl Cluster {
         for &node in &nodes {
             wait_until(&format!("node {node} is ready"), || self.readiness(node) == Readiness::Ready);
             // A node that has joined does this, if the sink is there.
-            _ = self.sink.add(&self.peers[node].name, Mark::Member);
+            _ = self.sink.add(&self.peers[node].name);
         }
         wait_until("the nodes agree and have lost nothing", || {
             let first = self.state(nodes[0]);

@@ -68,9 +68,7 @@ fn a_lone_voters_old_disk_waits_for_nodes_that_it_knows_only_as_learners_once_th
     let mut cluster = Cluster::running(1, 2);
     cluster.kill(0..3);
     let copy = std::fs::read(cluster.log_file(0)).unwrap();
-    cluster.start([0]);
-    cluster.converge([0]);
-    cluster.start(1..3);
+    cluster.start(0..3);
     cluster.commit(0, Command::SetPeers(all_as_voters(&cluster)));
     wait_until_all_vote(&cluster);
     cluster.add(0);
@@ -78,6 +76,41 @@ fn a_lone_voters_old_disk_waits_for_nodes_that_it_knows_only_as_learners_once_th
     cluster.kill(0..3);
     std::fs::write(cluster.log_file(0), copy).unwrap();
     assert_waits_for_the_others(cluster);
+}
+
+#[test]
+fn the_voter_of_two_nodes_waits_for_the_other_and_loses_nothing_on_an_old_disk() {
+    let mut cluster = Cluster::running(1, 1);
+    let old = std::fs::read(cluster.log_file(0)).unwrap();
+    (0..3).for_each(|_| cluster.add(0));
+    cluster.converge(0..2);
+    cluster.kill(0..2);
+    std::fs::write(cluster.log_file(0), old).unwrap();
+
+    cluster.start([0]);
+    let says =
+        |cluster: &Cluster, words| cluster.readiness(0).obstacle().is_some_and(|why| why.contains(words));
+    let waits = || says(&cluster, "no answer from n1");
+    wait_until("it has decided", || waits() || cluster.readiness(0) == Readiness::Ready);
+    assert!(waits(), "it goes on from the old disk");
+    cluster.start([1]);
+    wait_until("it asks for the other's log", || says(&cluster, "n1 has a fresher Raft log"));
+    cluster.kill([0]);
+    std::fs::copy(cluster.log_file(1), cluster.log_file(0)).unwrap();
+    cluster.start([0]);
+    cluster.add(0);
+    cluster.converge(0..2);
+
+    // Sound disks need no operator, and one can do without a node that is gone for good.
+    cluster.kill(0..2);
+    cluster.start(0..2);
+    cluster.converge(0..2);
+    cluster.kill(0..2);
+    cluster.start_with(0, true);
+    cluster.commit(0, Command::SetPeers(cluster.peers[..1].to_vec()));
+    cluster.kill([0]);
+    cluster.start([0]);
+    cluster.converge([0]);
 }
 
 #[test]
