@@ -67,6 +67,11 @@ impl Marks {
         self.outages.overlap(window)
     }
 
+    /// Whether a gap at `tap` marks a connection that it picks up at `now_us`.
+    pub fn may_hide_earlier_piece(&mut self, tap: TapId, now_us: u64, time: &Timeline) -> bool {
+        self.outages.during(time.resumable_since_us(now_us)..now_us).1.contains(&tap)
+    }
+
     /// Whether `window` gives no mark to a first piece that has this `path`, and these first and last packets.
     #[inline(always)]
     pub fn is_clear(&mut self, window: &Range<u64>, seen_us: (u64, u64), path: impl Fn() -> Path) -> bool {

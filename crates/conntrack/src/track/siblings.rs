@@ -340,7 +340,10 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                 Full::new(connection)
             }
             None => {
-                let open = if is_in_doubt { Connection::open_in_doubt } else { Connection::open };
+                // A gap at this tap explains why the numbers have moved on, and marks the record too. But that mark leaves
+                // only the first bookings out of the reports.
+                let is_ambiguous = is_in_doubt && !marks.may_hide_earlier_piece(tap, segment.time_us, time);
+                let open = if is_ambiguous { Connection::open_in_doubt } else { Connection::open };
                 resumed.map_or_else(|| Full::new(open(tap, segment, rules)), |piece| *piece)
             }
         };

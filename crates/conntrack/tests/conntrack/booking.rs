@@ -407,6 +407,28 @@ fn a_connection_in_pieces_counts_once_and_is_used_again_after_a_gap() {
     assert_eq!([0, 1, 2, 3, 4].map(used), [4, 1, 0, 1, 1]);
 }
 
+#[test]
+fn a_transfer_that_went_on_through_a_gap_of_over_the_idle_timeout_is_used_again() {
+    let (gap_us, mut sightings) =
+        (START_US + 70 * SECOND..START_US + 105 * SECOND, transfer(|_| MS, |_| false));
+    sightings.retain(|(_, packet)| !gap_us.contains(&packet.segment.time_us));
+    for (_, Packet { segment, .. }) in
+        sightings.iter_mut().filter(|(_, own)| own.segment.time_us >= gap_us.end)
+    {
+        let number = if segment.sender == Side::Low { &mut segment.seq } else { &mut segment.ack };
+        *number = number.wrapping_add(5_000_000);
+    }
+    // Another tap's gap does not explain why the numbers have moved on.
+    for (tap, used_packets) in [(0, 1_200), (1, 0)] {
+        let mut shard = Shard::with_rules(DEFAULTS);
+        shard.tracker.declare_gap(tap, gap_us.clone());
+        follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
+        assert_eq!(shard.records[1].partial_scope(), Some(PartialScope::OwnTaps));
+        let used = |minute| shard.sums.sum("packets", |row| (row.minute, row.scope) == (minute, None));
+        assert_eq!([2, 3].map(used), [used_packets; 2]);
+    }
+}
+
 /// A handshake that begins at `began_s`, is retried after each of `retries_s`, and is answered at the last.
 fn answered_late(began_s: u64, retries_s: &[u64]) -> Vec<Sighting> {
     let answered_us = START_US + (began_s + retries_s[retries_s.len() - 1]) * SECOND;
