@@ -71,3 +71,19 @@ fn answers_that_another_tap_shows_long_before_their_questions_mark_the_record() 
         assert!(is_ambiguous(&Vec::from_iter(sent.iter().map(slew))), "{headers:?}");
     }
 }
+
+#[test]
+fn a_bare_retransmission_at_another_sprayed_tap_is_no_late_copy() {
+    let sent = [data(50.0, 0), data(51.0, 1).at(C), data(1_250.0, 0), ack(1_260.0, 1), data(1_290.0, 1)];
+    assert!(!is_ambiguous(&after_handshake(sent)));
+}
+
+#[test]
+fn nor_is_a_bare_flight_that_the_receiver_has_asked_for_again() {
+    let flight = |ms: f64| (1..4).map(move |index| data(ms + f64::from(index), index));
+    let rest = [data(50.0, 0), ack(60.0, 1), ack(63.0, 1), ack(1_070.0, 4)];
+    let mut sightings =
+        in_series(&after_handshake(flight(50.0).chain(flight(1_050.0)).chain(rest)), |_| -120.0);
+    sightings.retain(|own| own.tap != C || !(-68.5..-60.0).contains(&own.ms()));
+    assert!(!is_ambiguous(&sightings));
+}

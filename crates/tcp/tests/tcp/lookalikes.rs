@@ -97,3 +97,62 @@ fn originals_at_a_trailing_sprayed_tap_prove_no_series() {
         assert_eq!((c2s.packets, c2s.bytes), (182, 18_000), "{taps:?}");
     }
 }
+
+#[test]
+fn a_recovery_may_repeat_more_before_a_late_clock_shows_the_requests() {
+    let flight = (0..20).map(|index| data(50.0 + f64::from(index), index));
+    let recovery = [data(91.0, 1), data(92.0, 20), data(92.3, 18), ack(60.0, 1), ack(130.0, 21)];
+    let c2s = record(&dressed(after_handshake(flight.chain(recovery)), Headers::Timestamps)).c2s;
+    assert_eq!((c2s.bytes, c2s.retransmissions), (2_300, Some(2)));
+}
+
+#[test]
+fn a_retried_syn_at_a_trailing_sprayed_tap_proves_no_series() {
+    // The first SYN is lost. Tap C's clock is 250 ms ahead, so it shows the retry after the others have shown data.
+    let taps = [A, C, D];
+    let upload =
+        (0..300).map(|index| data(50.0 + f64::from(index) / 10.0, index).at(taps[index as usize % 3]));
+    let mut sent = after_handshake(upload.chain([ack(90.0, 300)]));
+    sent[0] = sent[0].at(C);
+    sent.push(sent[0].at(A).later(-1_000.0));
+    let record = record(&shifted(&sent, C, 250.0));
+    assert_eq!((record.c2s.packets, record.c2s.retransmissions), (303, Some(1)));
+    assert!(record.partial_reasons.is_empty());
+}
+
+/// An upload of 400 segments through two sprayed layers, with `more` packets after it.
+fn through_layers(more: &[Sighting]) -> Vec<Sighting> {
+    let upload = (0..400).flat_map(|index| {
+        let (ms, odd) = (50.0 + f64::from(index) * 2.0, index as usize % 2);
+        [data(ms, index).at([A, C][odd]), ack(ms + 10.0, index + 1).at([B, D][odd])]
+    });
+    let first_layer = after_handshake(upload.chain(more.iter().copied()));
+    first_layer.iter().flat_map(|&own| [own, own.routed(own.tap + 4, 1.5)]).collect()
+}
+
+#[test]
+fn a_duplicate_ack_at_another_tap_of_a_layer_is_no_bridge() {
+    let record = record(&through_layers(&[data(2_000.0, 400), ack(2_010.0, 401), ack(2_010.1, 401).at(D)]));
+    assert!(record.partial_reasons.is_empty());
+    assert_eq!((record.c2s.packets, record.s2c.packets), (403, 403));
+}
+
+#[test]
+fn one_quick_retransmission_is_no_mirror_in_a_layer() {
+    let sent = through_layers(&[data(900.0, 400), data(900.1, 400), ack(910.0, 401)]);
+    let resent = record(&sent);
+    assert!(resent.partial_reasons.is_empty());
+    assert_eq!((resent.c2s.packets, resent.c2s.bytes), (404, 40_200));
+
+    let copies = sent.iter().filter(|own| own.tap == C).map(|own| own.later(0.02));
+    let mirrored = record(&Vec::from_iter(copies.chain(sent.iter().copied())));
+    assert!(!mirrored.partial_reasons.is_empty());
+}
+
+#[test]
+fn a_run_of_retransmissions_may_be_held_up_midway() {
+    let flight = (0..20).map(|index| data(50.0 + f64::from(index), index).stamped(50, 0));
+    let again = [data(400.0, 0), data(415.0, 1)].map(|own| own.stamped(400, 0));
+    let c2s = record(&after_handshake(flight.chain(again).chain([ack(430.0, 20)]))).c2s;
+    assert_eq!((c2s.bytes, c2s.retransmissions), (2_200, Some(2)));
+}

@@ -258,3 +258,15 @@ fn sprayed_packets_are_timed_whichever_clock_is_ahead() {
         assert_eq!(record(&sightings).rtt_min_us, Some(40_000), "{offset_ms}");
     }
 }
+
+/// The receiver sends no data, so only echoes time the sender's side. One that follows a pause bounds nothing.
+#[test]
+fn a_rise_on_the_senders_side_shows_less_one_pause_between_its_segments() {
+    for (gap_ms, shown_ms) in [(2, 48), (10, 40), (100, 0)] {
+        let sent = stamped_upload(gap_ms, 50);
+        let behind = sent.iter().map(|own| own.routed(if own.tap == A { B } else { A }, 0.0));
+        for sightings in [behind.chain(sent.iter().copied()).collect(), sent] {
+            assert_eq!(record(&sightings).rtt_max_us, Some(40_000 + shown_ms * 1_000), "{gap_ms}");
+        }
+    }
+}

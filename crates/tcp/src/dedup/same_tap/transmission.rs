@@ -8,7 +8,7 @@ use crosstap_packet::{Marks, Segment};
 
 use super::{COPY_US, Fingerprint, LATE_COPY_US, LatestPacket, lacks_id_and_timestamp};
 use crate::rtt::Estimate;
-use crate::seq::{SegmentExt, Timestamp};
+use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 use crate::sequence::{LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, TICK_US};
 
 /// So many packets show whether their IP IDs count.
@@ -52,11 +52,21 @@ impl LatestPacket<'_> {
                 .is_some_and(|newest| newest != segment.ts_val() && hash_at(newest) == self.fingerprint.hash)
     }
 
+    /// Whether the receiver waits for bytes that have been retransmitted. That recovery may repeat others too, and a late
+    /// clock shows the requests only afterwards.
+    fn is_retransmission_awaited(&self) -> bool {
+        let byte_at = |ack: SeqNumber| Segment { seq: ack.0, len: 1, ..Segment::default() };
+        !self.context.was_resent
+            && self.context.ack.is_some_and(|ack| self.sender.stream.has_resent(&byte_at(ack)))
+    }
+
     /// Whether it took much longer than the latest packet to reach the tap, on a path that keeps packets in order.
     fn has_old_timestamp(&self, segment: &Segment) -> bool {
         let Some(newest) = self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) else { return false };
-        // One that was asked for may have queued behind the latest packet.
-        let queued_us = if self.context.peer_repeats_ack { 0 } else { self.silence_us(segment) };
+        // One that was asked for may have queued behind the latest packet. So may the next of a run of retransmissions.
+        let may_go_on = (newest == segment.ts_val() && segment.end() != self.stream.next)
+            && (self.sender.stream.counters().retransmissions > 0 && !self.context.was_resent);
+        let queued_us = if self.context.peer_repeats_ack || may_go_on { 0 } else { self.silence_us(segment) };
         let held_us = (newest - segment.ts_val()).saturating_mul(TICK_US).saturating_add(queued_us);
         (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us) && self.stream.counters().reordered == 0
     }
@@ -98,7 +108,9 @@ impl LatestPacket<'_> {
                 // Each retransmission frees the RTT sample, and only new data takes it again.
                 let is_near_front =
                     is_at_front || (segment.marks.any(Marks::TIMESTAMPS) && behind < segment.end() - ack);
-                is_near_front && (!has_resent || !self.sender.sample.is_free())
+                is_near_front
+                    && (!has_resent || !self.sender.sample.is_free())
+                    && !self.is_retransmission_awaited()
             }
             // The sender may have yet to hear of this acknowledgement.
             _ => is_at_front && !has_resent && !is_bare && !context.peer_has_asked,

@@ -11,6 +11,9 @@ use crate::sequence::Stream;
 
 /// Two layers of two.
 const LEAST_VANTAGES: usize = 4;
+/// A mirror at one of a layer's four taps makes one byte in 18 a copy that two layers do not explain. Under one in this
+/// many, a quick retransmission has passed for a mirror's copy.
+const BYTES_PER_MIRRORED: u64 = 20;
 
 impl Vantages {
     /// Whether a probe has reached a second vantage with the TTL of a first one, as it does across a bridge.
@@ -44,6 +47,13 @@ impl Vantages {
         self.may_be_layers() && self.timed(false).next().is_some() && self.layer(ttl).count() > 1
     }
 
+    /// Whether a mirror may add copies to those that so many `layers` make of the sighted `bytes`. One that has copied only
+    /// ACKs cannot be checked.
+    fn is_mirrored_beside(&self, layers: u64, bytes: u64) -> bool {
+        let unexplained = self.copied_bytes.saturating_sub(bytes - bytes.div_ceil(layers));
+        self.has_duplicates() && !(1..=bytes / BYTES_PER_MIRRORED).contains(&unexplained)
+    }
+
     /// Whether the vantages of each TTL lack much of `union` between them. Those that came first may have been taken
     /// for parallel at the time, and then know no holes. But a bridge between them would have shown.
     fn shares_out(&self, union: &Stream) -> bool {
@@ -69,15 +79,27 @@ impl HalfConnection {
     /// How many layers it crosses, if its own bytes or its `peer`'s show that there are several.
     #[inline]
     pub fn layers(&self, peer: &HalfConnection) -> Option<u64> {
-        let vantages = self.vantages.as_deref().filter(|own| own.may_be_layers() && !own.has_duplicates())?;
+        let vantages =
+            self.vantages.as_deref().filter(|own| own.list.len() >= LEAST_VANTAGES && own.in_series())?;
         let is_shared_out =
             |side: &HalfConnection| side.vantages.as_ref().is_some_and(|own| own.shares_out(&side.stream));
         let mut ttls: Vec<_> = vantages.list.iter().map(|vantage| vantage.ttl).collect();
         ttls.sort_unstable();
-        let mut layers = ttls.chunk_by(u8::eq);
-        let count = layers.clone().count() as u64;
-        (count > 1 && layers.all(|layer| layer.len() > 1) && (is_shared_out(self) || is_shared_out(peer)))
-            .then_some(count)
+        let sizes = ttls.chunk_by(u8::eq).map(<[u8]>::len);
+        let count = sizes.clone().count() as u64;
+        // A duplicate ACK at another sprayed tap looks like a probe that has crossed a bridge. But where every tap sees
+        // only a part, a bridge takes two layers with one TTL.
+        let lacks_room_for_bridge =
+            || sizes.clone().all(|size| size < LEAST_VANTAGES) && (self.is_layered() || peer.is_layered());
+        let is_counted = (count > 1 && sizes.clone().all(|size| size > 1))
+            && !vantages.is_mirrored_beside(count, self.sighted_bytes)
+            && ((!vantages.has_bridge() && (is_shared_out(self) || is_shared_out(peer)))
+                || lacks_room_for_bridge());
+        is_counted.then_some(count)
+    }
+
+    fn is_layered(&self) -> bool {
+        self.vantages.as_ref().is_some_and(|own| own.all_see_part_of(&self.stream))
     }
 }
 
@@ -85,12 +107,9 @@ impl FullState {
     /// Whether a direction crosses sprayed layers that its TTLs do not count, so that nothing bounds its copies.
     pub fn has_uncounted_layers(&self) -> bool {
         let [low, high] = &self.halves;
-        let is_layered = |side: &HalfConnection| {
-            side.vantages.as_ref().is_some_and(|own| own.all_see_part_of(&side.stream))
-        };
         let is_uncounted = |side: &HalfConnection, peer| {
             side.vantages.as_ref().is_some_and(|own| own.list.len() > 2) && side.layers(peer).is_none()
         };
-        (is_layered(low) || is_layered(high)) && (is_uncounted(low, high) || is_uncounted(high, low))
+        (low.is_layered() || high.is_layered()) && (is_uncounted(low, high) || is_uncounted(high, low))
     }
 }

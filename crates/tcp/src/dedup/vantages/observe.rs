@@ -199,7 +199,12 @@ impl HalfConnection {
         let PlacedSighting { segment, fingerprint, joins, timely, .. } = *sighting;
         let own = &vantages.list[sighting.at];
         // With bare headers, a retransmission or a keep-alive looks like its original.
-        let is_bare = lacks_id_and_timestamp(segment);
+        // It is the likelier reading at taps that may share the packets out, and while the receiver asks for those bytes.
+        let may_be_resent = lacks_id_and_timestamp(segment)
+            && (joins
+                || own.missed > 0
+                || !vantages.series_score.is_firm()
+                || (context.peer_repeats_ack && context.ack.is_some_and(|ack| segment.end().is_after(ack))));
         let showed_long_ago = |other: &Vantage| {
             (other.tap != own.tap && other.fingerprint == fingerprint)
                 && segment.short_time() - other.latest_us > context.lag_us
@@ -208,7 +213,7 @@ impl HalfConnection {
         let ends_backlog = (joins || own.pending_copies > 0)
             && !(timely && vantages.in_series())
             && own.fingerprint != fingerprint
-            && (!is_bare || (own.missed == 0 && !joins))
+            && !may_be_resent
             && vantages.active().any(showed_long_ago);
         let joins_late = (joins && !timely && own.tap != self.tap)
             && sighting.coverage.repeated > 0
@@ -377,7 +382,6 @@ impl HalfConnection {
         };
         vantage.stream.follow_jump_of(&self.stream, segment);
         let own = vantage.stream.mark_seen(segment, vantage.fingerprint.ip_id, false, &context);
-        self.seen |= SeenFlags::OVERFLOW.only_if(own.unsure);
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
         if SequenceCounters::concerns(segment, &own) {
             // A hole that is filled after its acknowledgement holds no loss, unless a tap ahead has counted that.
@@ -402,6 +406,10 @@ impl HalfConnection {
             ..Observation::default()
         };
         vantages.count_copies(copies, segment.len.saturating_sub(new_bytes));
+        // A layer's vantages skip each other's bytes, so their own holes say nothing.
+        if own.unsure && !vantages.all_see_part_of(&self.stream) {
+            self.seen.insert(SeenFlags::OVERFLOW);
+        }
         // The timing tap's whole layer is timed in pairs.
         let is_of_use = timed || (vantages.list[sighting.at].ttl == self.ttl && vantages.has_layer(self.ttl));
         (if is_of_use { observed } else { Observation::default() }, copies == 0)

@@ -104,7 +104,7 @@ impl Vantages {
         let sees_all = carries_on && (before > 0 || self.overlap_at(sighting.at).is_some());
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
-            MATCH if is_syn => PROOF,
+            MATCH if is_syn && !self.may_be_retried_syn(sighting, context) => PROOF,
             // The ACKs at a sampled mirror look like a share of sprayed ones.
             _ if context.peer_proves_series && segment.span() == 0 && !joins && self.list.len() == 2 => PROOF,
             _ if self.shows_same_packet(sighting, carries_on, match_score) => score.max(0) + 2 * MATCH,
@@ -152,6 +152,13 @@ impl Vantages {
             }
         }
         overlaps
+    }
+
+    /// Whether a SYN comes late enough to be a retry, and is no other vantage's latest packet. A fast clock may have shown
+    /// what followed it, so the silence before it says nothing.
+    fn may_be_retried_syn(&self, sighting: &PlacedSighting, context: &Context) -> bool {
+        sighting.segment.short_time() - context.origin.time_us > context.lag_us
+            && self.active().all(|other| other.fingerprint != sighting.fingerprint)
     }
 
     /// Whether a sighting shows nearly for certain that one transmission has passed two vantages.
