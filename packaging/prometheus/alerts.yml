@@ -235,7 +235,7 @@ groups:
 
       # More customers raise the attempts too, but do not lower the share that succeeds.
       # The second case needs no usual figure, so it holds from the first minute and through a long flood.
-      - alert: CrosstapSynFlood
+      - record: crosstap:traffic_failed_attempts:flooded
         expr: >
           crosstap_traffic_failed_attempts >= 3000 and crosstap:traffic_watched
           and (
@@ -243,6 +243,12 @@ groups:
               unless crosstap_traffic_established_ratio >= 0.7 * crosstap:traffic_established_ratio:usual
             or crosstap_traffic_established_ratio{by="total"} < 0.02
           )
+
+      # A flood that shows in the total is one alert, however many taps it passes.
+      - alert: CrosstapSynFlood
+        expr: >
+          crosstap:traffic_failed_attempts:flooded{by="total"}
+          or on (job, instance) crosstap:traffic_failed_attempts:flooded
         labels: {severity: warning}
         annotations:
           summary: '{{ humanize $value }} attempts to connect failed in a minute at {{ or $labels.tap $labels.site $labels.group "all taps" }}, as in a SYN flood.'
@@ -255,6 +261,7 @@ groups:
           and crosstap_traffic_attempts * (crosstap:traffic_established_ratio:usual - crosstap_traffic_established_ratio)
             > clamp_min(5 * sqrt(crosstap_traffic_attempts * crosstap:traffic_established_ratio:usual
               * (1 - crosstap:traffic_established_ratio:usual)), 20)
+          unless crosstap:traffic_failed_attempts:flooded
         labels: {severity: warning}
         annotations:
           summary: Only {{ humanizePercentage $value }} of attempts to connect succeed at {{ or $labels.tap $labels.site $labels.group "all taps" }}, far fewer than usual.

@@ -58,6 +58,7 @@ tests:
     alert_rule_test:
       - {alertname: CrosstapSynFlood, eval_time: 6m45s}
       - {alertname: CrosstapHandshakesFailing, eval_time: 6m45s}
+      - {alertname: CrosstapHandshakesFailing, eval_time: 7m}
       - alertname: CrosstapSynFlood
         eval_time: 7m
         exp_alerts:
@@ -65,6 +66,37 @@ tests:
             exp_annotations:
               summary: 110k attempts to connect failed in a minute at e, as in a SYN flood.
               console: http://c:8470/?view=overview&tap=e&range=15m
+
+  - name: a flood that shows in the total fires one alert
+    interval: 1m
+    input_series:
+      - series: 'crosstap_traffic_minute_end_seconds{job="crosstap-console", instance="c:8470"}'
+        values: -40+60x20
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 1x10
+      - series: 'crosstap_traffic_attempts{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 100000x5 200000
+      - series: 'crosstap_traffic_failed_attempts{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 10000x5 110000
+      - series: 'crosstap_traffic_established_ratio{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 0.9x5 0.45
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="tap", tap="e"}'
+        values: 1x10
+      - series: 'crosstap_traffic_attempts{job="crosstap-console", instance="c:8470", by="tap", tap="e"}'
+        values: 100000x5 200000
+      - series: 'crosstap_traffic_failed_attempts{job="crosstap-console", instance="c:8470", by="tap", tap="e"}'
+        values: 10000x5 110000
+      - series: 'crosstap_traffic_established_ratio{job="crosstap-console", instance="c:8470", by="tap", tap="e"}'
+        values: 0.9x5 0.45
+    alert_rule_test:
+      - {alertname: CrosstapHandshakesFailing, eval_time: 6m}
+      - alertname: CrosstapSynFlood
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: crosstap-console, instance: "c:8470", by: total}
+            exp_annotations:
+              summary: 110k attempts to connect failed in a minute at all taps, as in a SYN flood.
+              console: http://c:8470/?view=overview&range=15m
 
   - name: a first minute that was watched in part is not the usual one, and a great flood needs none
     interval: 1m
