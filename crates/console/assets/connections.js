@@ -110,7 +110,7 @@ function searchForm() {
     if (kind === "flag") return html("label", {}, html("input", { name, type: "checkbox", checked: isOn(state()[name]) }), label);
     const option = (choice) => html("option", { value: choice, selected: choice === value }, choice || "any");
     return html("label", {}, label,
-      Array.isArray(kind) ? html("select", { name }, ["", ...kind].map(option)) : html("input", { name, value, size: kind }));
+      Array.isArray(kind) ? html("select", { name }, ["", ...kind].map(option)) : html("input", { name, value, size: Math.max(kind, value.length) }));
   };
   const submit = (event) => {
     event.preventDefault();
@@ -140,9 +140,9 @@ function recordTable(records, empty) {
     ["Ending", (r) => (isUpToDate(r) ? r.ending : `${r.ending}, may have gone on`)],
     ["Client, server", (r) => lines([endpoint(r.client_ip, r.client_port), endpoint(r.server_ip, r.server_port)], "endpoint")],
     ["Handshake, path", (r) => lines([beginning(r), concluded(r, "path")])],
-    ["Out at", (r) => lines(r.c2s_taps)],
-    ["Back at", (r) => lines(r.s2c_taps)],
-    ["#Payload", (r) => atLeast(r, bytes(r.c2s_bytes + r.s2c_bytes))],
+    ["Out at", (r) => lines(r.words.routes[0])],
+    ["Back at", (r) => lines(r.words.routes[1])],
+    ["#Payload", (r) => atLeast(r, bytes(r.c2s_bytes + r.s2c_bytes - (r.c2s_retransmitted_bytes ?? 0) - (r.s2c_retransmitted_bytes ?? 0)))],
     ["#Resent", resent],
     ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
     ["Partial", (r) => (r.partial_scope === "other_taps" && !r.partial_reasons.some((reason) => ["unwatched", "skipped_tunnel"].includes(reason)) ? "other taps only"

@@ -7,13 +7,15 @@ import { changed, go, state } from "./query.js";
 const FILTERS = [["site", "Site"], ["tap", "Tap"], ["group", "Group"], ["asn", "AS number"], ["link", "Link", "from>to"]];
 const TIMES = [["from", "From (UTC)", "2027-01-05 09:30"], ["to", "To (UTC)", "the latest minute"], ["range", "Range", "1h"]];
 const COMPARE = ["compare", "Compare with earlier", "such as 1d"];
+// A longer value, such as a link between two long names, gets a line of its own.
+const SHORT_VALUE = 24;
 
 // `names` are the filters that the view takes from this form.
 export function showFilters(names) {
   const taken = (fields) => fields.filter(([name]) => names.includes(name));
   const fields = [...taken(FILTERS), ...TIMES, ...taken([COMPARE])];
   const field = ([name, label, placeholder]) =>
-    html("label", {}, label, html("input", { name, placeholder, value: state()[name] ?? "", spellcheck: "false" }));
+    html("label", { class: state()[name]?.length > SHORT_VALUE ? "long" : "" }, label, html("input", { name, placeholder, value: state()[name] ?? "", spellcheck: "false" }));
   const submit = (event) => {
     event.preventDefault();
     go(changed(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim() || null]))));

@@ -102,7 +102,7 @@ function tiles({ paths, loss, handshakes }, { routes = {}, resent = {}, rtt = {}
   const also = (count, text) => (count ? `; ${compact(count)} ${text}` : "");
   const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = routes;
   const asymmetricNote = least === most ? `of ${compact(routes.symmetric + routes.asymmetric + routes.one_way || 0)}${which || " answered"}`
-    : `between ${percent(least ?? 0)} and ${percent(most)}, given what no tap saw`;
+    : `${least ? `between ${percent(least)} and` : "at most"} ${percent(most)}, given what no tap saw`;
   const leftOut = loss.left_out_packets == null ? share(paths.partial, paths.partial + paths.connections)
     : share(loss.left_out_packets, loss.left_out_packets + loss.packets);
   const leftOutNote = loss.left_out_packets == null ? "of connections" : `of packets, and ${compact(paths.partial)} connections`;

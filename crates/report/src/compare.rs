@@ -43,11 +43,10 @@ impl Earlier {
     pub fn of(query: &Query, by: By) -> Result<Option<Earlier>, ReportError> {
         let Some(shift) = query.compare else { return Ok(None) };
         let shift_us = u64::try_from(shift.as_micros()).unwrap_or(u64::MAX);
-        let Some(from_us) = query.time.from_us.and_then(|from_us| from_us.checked_sub(shift_us)) else {
-            return Err(ReportError::Question(
-                "a comparison needs --from, and an earlier period that begins after 1970",
-            ));
-        };
+        let from_us = query.time.from_us.ok_or(ReportError::Question("a comparison needs --from"))?;
+        let from_us = from_us
+            .checked_sub(shift_us)
+            .ok_or(ReportError::Question("the earlier period would begin before 1970"))?;
         if shift_us == 0 || !shift_us.is_multiple_of(by.unit().map_or(1, |unit| unit.minutes) * MINUTE_US) {
             return Err(ReportError::Question(
                 "--compare must be whole minutes, or whole hours, days or weeks if the rows are",

@@ -7,7 +7,7 @@ use crosstap_connections::{Answer, ShardAnswer, Survey};
 use crosstap_console::OpenSource;
 use crosstap_export::{Exporter, Labels, PrefixGroups};
 use crosstap_protocol::ids::ShardId;
-use crosstap_record::{Direction, Handshake, Path, Record};
+use crosstap_record::{Direction, Ending, Handshake, Path, Record};
 use crosstap_report::parse_time;
 use crosstap_testkit::{PushWhole, RecordMaker, find_program};
 
@@ -35,7 +35,14 @@ async fn incident(open: Option<OpenSource>) -> Server {
             handshake: Handshake::Complete,
             rtt_taps: None,
             c2s: seen.clone(),
-            s2c: Direction { lost_between_taps: Some(lost), lost_between: Some((up, down)), ..seen },
+            ending: Ending::Fin,
+            s2c: Direction {
+                bytes: 21_400,
+                retransmitted_bytes: Some(1_400),
+                lost_between_taps: Some(lost),
+                lost_between: Some((up, down)),
+                ..seen
+            },
             ..model.clone()
         });
     }
@@ -58,6 +65,8 @@ async fn an_alerts_address_leads_to_the_link_its_minute_and_its_customers() {
     let minute = render(&chromium, &server, &link_with(&link, "from=2027-01-15T10%3A03Z")).await;
     assert!(minute.contains(">9%<") && !minute.contains(">2001:db8:1::7<"), "{minute}");
     let connections = render(&chromium, &server, &link_with(&minute, "address=")).await;
+    assert!(connections.contains("<div>east</div><div>then west</div>"), "{connections}");
+    assert!(connections.contains(">20 kB<"), "retransmissions are no payload: {connections}");
     assert!(connections.contains(">[2001:db8:2::7]:1000<"), "{connections}");
 }
 

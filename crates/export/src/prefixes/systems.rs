@@ -68,7 +68,7 @@ fn text_entries(text: &str) -> Result<Vec<Entry>, PrefixError> {
         .filter(|&(text, line)| !(text.is_empty() || text.starts_with(['#', ';']) || is_titles(text, line)))
         .map(|(text, line)| match parse_line(text) {
             Ok((block, value)) => Ok(Entry { block, value, line }),
-            Err(problem) => Err(PrefixError { line, problem: format!("{problem}; {FORMS}") }),
+            Err(problem) => Err(PrefixError { line, problem: format!("{problem} ({FORMS})") }),
         })
         .collect()
 }

@@ -32,6 +32,7 @@ fn a_table_that_makes_no_sense_is_refused_with_its_cause() {
     for (file, cause) in [
         (&b"192.0.2.0/24 1\n192.0.2.1/24 2"[..], "line 2: 192.0.2.1/24 has bits set"),
         (b"192.0.2.0/24 mobile", "is not an autonomous system's number"),
+        (b"10.0.0.1/8 64500", "10.0.0.0/8? (write"),
         (b"", "no prefix"),
         (&MMDB[..MMDB.len() / 2], "nor a sound MMDB file"),
     ] {

@@ -6,6 +6,11 @@ use crosstap_record::{Direction, Record};
 use super::tap_names;
 use super::units::{bytes, counted, number, rate};
 
+/// In a shorter transfer, the handshake and slow start set the pace.
+const LEAST_ROUND_TRIPS: f64 = 20.0;
+/// A window that is open has room for about a segment (RFC 9293, section 3.8.6.2.2).
+const LEAST_WINDOW_BYTES: u64 = 1_000;
+
 pub struct Way<'a> {
     pub record: &'a Record,
     pub labels: &'a Labels,
@@ -74,11 +79,27 @@ impl Way<'_> {
         sentences
     }
 
+    /// The payload without retransmissions, with what only the taps missed.
+    fn data_bytes(&self) -> u64 {
+        let new_bytes = self.own.bytes.saturating_sub(self.own.retransmitted_bytes.unwrap_or(0));
+        new_bytes.saturating_add(self.own.gap_bytes.unwrap_or(0))
+    }
+
+    fn lasted_us(&self) -> u64 {
+        self.record.last_seen_us.saturating_sub(self.record.first_seen_us)
+    }
+
+    /// What it sent in an average round trip, if it is a long transfer.
+    fn flight_bytes(&self) -> Option<u64> {
+        let round_trips = self.lasted_us() as f64 / f64::from(self.record.rtt_mean_us?.max(1));
+        let flight_bytes = (self.data_bytes() as f64 / round_trips) as u64;
+        (round_trips >= LEAST_ROUND_TRIPS && flight_bytes >= LEAST_WINDOW_BYTES).then_some(flight_bytes)
+    }
+
     fn volume(&self) -> String {
         let packets = counted(self.own.packets, "packet");
-        let new_bytes = self.own.bytes.saturating_sub(self.own.retransmitted_bytes.unwrap_or(0));
-        let data = new_bytes.saturating_add(self.own.gap_bytes.unwrap_or(0));
-        match (data, self.record.last_seen_us.saturating_sub(self.record.first_seen_us)) {
+        let data = self.data_bytes();
+        match (data, self.lasted_us()) {
             (0, _) => format!("{packets} without data."),
             (_, 0) => format!("{} in {packets}.", bytes(data)),
             (_, time_us) => format!("{} in {packets}, at {} on average.", bytes(data), rate(data, time_us)),
@@ -94,8 +115,25 @@ impl Way<'_> {
                 counted(count, "packet")
             )),
             _ if self.own.bytes == 0 => None,
-            Some(0) => Some(format!("The {receiver}'s window never closed.")),
+            Some(0) => Some(match self.flight_bytes().map(bytes) {
+                Some(flight) => format!(
+                    "The {receiver}'s window never closed. It set the pace throughout only if it was about {flight}, \
+                     the data of an average round trip."
+                ),
+                None => format!("The {receiver}'s window never closed."),
+            }),
             None => Some(format!("The {receiver}'s window was not seen.")),
+        }
+    }
+
+    /// Its taps, one on each line. If their order is known, all but the first begin with "then".
+    pub fn route(&self) -> Vec<String> {
+        match self.order().filter(|_| self.own.taps.len() == 2) {
+            Some([up, down]) => vec![up.into(), format!("then {down}")],
+            None => {
+                let taps = self.labels.sorted_by_name(&self.own.taps);
+                taps.into_iter().map(|tap| self.labels.tap_name(tap).into()).collect()
+            }
         }
     }
 
@@ -112,11 +150,9 @@ impl Way<'_> {
     }
 
     /// Two of its taps, the upstream one first. A record has their order only where something was lost between them. If
-    /// that was on the way back and this direction crossed the same two in series, it met them the other way round.
+    /// that was on the way back and this direction crossed the same taps in series, it met them the other way round.
     fn order(&self) -> Option<[&str; 2]> {
-        let is_mirrored = self.own.lost_between_taps.is_some()
-            && self.own.taps.len() == 2
-            && self.own.taps == self.back.taps;
+        let is_mirrored = self.own.lost_between_taps.is_some() && self.own.taps == self.back.taps;
         let turned = self.back.lost_between.filter(|_| is_mirrored).map(|(up, down)| (down, up));
         self.own.lost_between.or(turned).map(|(up, down)| [up, down].map(|tap| self.labels.tap_name(tap)))
     }

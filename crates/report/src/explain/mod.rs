@@ -14,26 +14,38 @@ use self::direction::Way;
 use self::units::{listed, time};
 use crate::text::Value;
 
+/// So many RTT samples suggest that the whole path was timed throughout.
+const MANY_SAMPLES: u32 = 20;
+/// A transfer goes one way if it has over this many bytes for each that comes back.
+const BYTES_PER_REPLY: u64 = 100;
+
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Explanation {
     pub title: String,
     /// Each heading with its sentences.
     pub topics: Vec<(&'static str, Vec<String>)>,
+    /// The taps on the way to the server and on the way back, as lines for a table.
+    pub routes: [Vec<String>; 2],
 }
 
 impl Explanation {
     /// `is_held` says that a node still holds the connection, so that it has not fallen silent.
     pub fn of(record: &Record, labels: &Labels, is_held: bool) -> Explanation {
-        let way = |receiver, own, back| Way { record, labels, receiver, own, back }.sentences();
+        let way = |receiver, own, back| Way { record, labels, receiver, own, back };
+        let [out, back] = [way("server", &record.c2s, &record.s2c), way("client", &record.s2c, &record.c2s)];
         let mut topics = vec![
             ("Connection", course(record, is_held)),
-            ("To the client", way("client", &record.s2c, &record.c2s)),
-            ("To the server", way("server", &record.c2s, &record.s2c)),
+            ("To the client", back.sentences()),
+            ("To the server", out.sentences()),
             ("Round trip", round_trips(record)),
             ("In doubt", doubts(record, labels)),
         ];
         topics.retain(|(_, sentences)| !sentences.is_empty());
-        Explanation { title: format!("{} → {}", record.client, record.server), topics }
+        Explanation {
+            title: format!("{} → {}", record.client, record.server),
+            topics,
+            routes: [out.route(), back.route()],
+        }
     }
 }
 
@@ -114,6 +126,16 @@ fn round_trips(record: &Record) -> Vec<String> {
             Ok(side_us) => format!("From the taps to the {end} and back took {} at best.", time(side_us)),
             Err(_) => format!("The {end}'s side reads below zero."),
         }));
+    }
+    for (sender, own, receiver, back) in
+        [("server", &record.s2c, "client", &record.c2s), ("client", &record.c2s, "server", &record.s2c)]
+    {
+        if record.rtt_samples >= MANY_SAMPLES && back.bytes < own.bytes / BYTES_PER_REPLY {
+            sentences.push(format!(
+                "The {receiver} sent little to time, so a rise on the {sender}'s side shows only while the {sender} \
+                 sends without pauses."
+            ));
+        }
     }
     if record.rtt_mixes_clocks == Some(true) {
         sentences.push("Two taps' clocks timed the sides, so any offset between them is added to one and taken from the other.".into());

@@ -32,6 +32,7 @@ fn download() -> Record {
         rtt_min_us: Some(20_000),
         rtt_mean_us: Some(25_500),
         rtt_max_us: Some(1_200_000),
+        rtt_samples: 150,
         client_rtt_us: Some(19_600),
         server_rtt_us: Some(400),
         rtt_mixes_clocks: Some(false),
@@ -50,7 +51,7 @@ fn download() -> Record {
 }
 
 fn words(record: &Record, is_held: bool) -> String {
-    let taps = ["access", "core"].map(|tap| (tap.to_owned(), String::new()));
+    let taps = ["access", "core", "peering"].map(|tap| (tap.to_owned(), String::new()));
     Explanation::of(record, &Labels::new(taps.into(), PrefixGroups::default()), is_held).to_string()
 }
 
@@ -72,8 +73,26 @@ fn an_open_download_is_told_with_its_loss_its_path_its_rate_and_its_window() {
   Round trip:    25.5 ms on average, from 20 ms to 1.2 s.
                  From the taps to the client and back took 19.6 ms at best.
                  From the taps to the server and back took 400 µs at best.
+                 The client sent little to time, so a rise on the server's side shows only while the server sends without pauses.
 ";
     assert_eq!(words(&download(), true), expected);
+}
+
+#[test]
+fn a_window_that_never_closed_is_held_against_what_was_in_flight() {
+    let mut record = download();
+    record.c2s.zero_windows = Some(0);
+    let text = words(&record, false);
+    assert!(text.contains("never closed. It set the pace throughout only if it was about 6.38 kB"), "{text}");
+}
+
+#[test]
+fn loss_on_the_way_back_orders_two_of_three_taps() {
+    let mut record = download();
+    record.c2s.taps.push(2);
+    record.s2c.taps.push(2);
+    let text = words(&record, false);
+    assert!(text.contains("Seen at access, core and peering, with access before core."), "{text}");
 }
 
 #[test]

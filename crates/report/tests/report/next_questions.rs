@@ -57,8 +57,14 @@ async fn an_earlier_period_stands_beside_each_row_also_where_its_traffic_has_gon
         json!([[packets(4), packets(1)], [packets(5), packets(2)], [null, packets(3)]])
     );
     assert_eq!(rows[2]["minute"], "2027-01-15T08:06:00.000000Z");
-    for line in ["--compare 1d", "--from 1h --compare 90s", "--from 1h --by day --compare 1h"] {
-        assert!(report(&fixture.sink, Kind::Loss, &options(line)).await.is_err(), "{line}");
+    for (line, ending) in [
+        ("--compare 1d", "needs --from"),
+        ("--from 1h --compare 30000d", "before 1970"),
+        ("--from 1h --compare 90s", "rows are"),
+        ("--from 1h --by day --compare 1h", "rows are"),
+    ] {
+        let refusal = report(&fixture.sink, Kind::Loss, &options(line)).await.expect_err(line).to_string();
+        assert!(refusal.ends_with(ending), "{line}: {refusal}");
     }
 }
 
