@@ -38,7 +38,10 @@ pub async fn revoke(
         println!("Consoles and other administrators are turned away until they have their renewed file.");
     }
     if !failures.is_empty() {
-        println!("These nodes did not confirm, and learn it from the others:\n  {}", failures.join("\n  "));
+        println!(
+            "These nodes did not confirm, and learn it when they next reach the others:\n  {}",
+            failures.join("\n  ")
+        );
     }
     // The nodes have it, so a directory that cannot be written does not undo the command's success.
     if let Err(error) = tls.save_revocations() {

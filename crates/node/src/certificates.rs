@@ -1,5 +1,6 @@
 //! What a node tells an operator about certificates, and the order to revoke some.
 
+use crosstap_config::Certificate;
 use crosstap_net::{Identity, Tls};
 use crosstap_protocol::admin::AdminReply;
 use crosstap_protocol::status::{Status, TapState};
@@ -22,10 +23,12 @@ pub fn add_to(status: Status, tls: &Tls) -> Status {
 pub async fn revoke(successors: Vec<Vec<u8>>, tls: Tls) -> AdminReply {
     off_thread(move || match tls.revoke(&successors).and_then(|()| tls.save_revocations()) {
         Ok(()) => {
-            tracing::info!(
-                "the administrator has revoked the earlier certificates of {} parties",
-                successors.len()
-            );
+            for successor in successors.iter().filter_map(|der| Certificate::parse(der)) {
+                tracing::info!(
+                    "the administrator has revoked the earlier certificates of {}",
+                    successor.party
+                );
+            }
             AdminReply::Certificates(tls.certificates_in_use())
         }
         Err(error) => AdminReply::Unavailable(format!("{error:#}")),

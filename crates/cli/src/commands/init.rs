@@ -110,6 +110,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             println!("Wrote {} for {identity}.", path.display());
         }
         println!("Copy each file to its machine, and declare the newcomer with `crosstap admin`.");
+        println!("If one replaces an earlier key, that stays valid until `crosstap admin revoke`.");
         return Ok(());
     }
     let config = args.settings.into_config()?;

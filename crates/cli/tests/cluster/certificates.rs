@@ -197,3 +197,23 @@ fn an_expiry_is_announced_and_then_opens_no_link_until_it_is_renewed() {
     renew(&rig, "admin");
     assert!(!succeed(&mut rig.command("status")).contains("EXPIRY"));
 }
+
+#[test]
+fn an_expiry_closes_no_open_link() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let clock = ShiftedClock::new(-2 * DAY_S);
+    succeed(&mut clock.give_to(command_in(&rig.cluster.config.dir, "init --renew console --valid-for 1day")));
+    let _node = clock.restart_node(&mut rig, 0);
+    // The node's clock has not reached the expiry, so it admits this caller.
+    let (config, address) = (&rig.cluster.config, &rig.cluster.config.nodes[0].address);
+    let tls = Tls::open(config, &Identity::Console).unwrap();
+    await_reply(&rig, 0, "/health", "200 OK");
+    block_on(async {
+        let (mut reader, mut writer) = tls.connect(address, "n1", Service::Admin).await.unwrap().split();
+        clock.set(0);
+        let refusal = tls.connect(address, "n1", Service::Admin).await.unwrap_err();
+        assert!(refusal.to_string().contains("has expired"), "{refusal}");
+        writer.send(&[encode(&AdminRequest::Status)]).await.unwrap();
+        assert!(reader.recv(MAX_ADMIN_FRAME_BYTES).await.unwrap().is_some());
+    });
+}

@@ -36,7 +36,7 @@ impl ShiftedClock {
         clock
     }
 
-    fn set(&self, seconds: i64) {
+    pub fn set(&self, seconds: i64) {
         self.shift.write_all_at(&seconds.to_ne_bytes(), 0).unwrap();
     }
 

@@ -113,8 +113,15 @@ impl Trust {
         if self.time_s(&peer.party, peers_clock_s) > peer.expires_s {
             return Err(Refusal::Expired);
         }
-        lock(&self.calendar).handle_clock(&peer.party, peers_clock_s, Instant::now());
+        self.handle_clock(&peer.party, peers_clock_s);
         Ok(())
+    }
+
+    fn handle_clock(&self, party: &Identity, clock_s: u64) {
+        // A node calls its own address as it starts, and its clock must not count twice.
+        if *party != self.keys().certificate.party {
+            lock(&self.calendar).handle_clock(party, clock_s, Instant::now());
+        }
     }
 
     /// This party's own certificate, and then those that its callers use.

@@ -3,7 +3,6 @@
 
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use crosstap_config::{Certificate, Identity};
 use serde::{Deserialize, Serialize};
@@ -78,7 +77,7 @@ impl Peer {
             }
             Notice::Revoked(successors) if self.may_revoke() => self.trust.learn(&successors)?,
             Notice::Revoked(_) => return Err(invalid(format!("{party} may not revoke"))),
-            Notice::Clock(clock_s) => lock(&self.trust.calendar).handle_clock(party, clock_s, Instant::now()),
+            Notice::Clock(clock_s) => self.trust.handle_clock(party, clock_s),
         }
         Ok(())
     }
