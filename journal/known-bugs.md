@@ -56,7 +56,7 @@ No test shows these.
 | `cargo install --git` ignores the allocator's setting, so nodes take more memory within the same budget | [deployment](../docs/deployment.md) |
 
 These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
-certificates do not expire. Never tried: the Dockerfile, NFS and Amazon's own S3.
+the authority and the shard key cannot be replaced. Never tried: the Dockerfile, NFS and Amazon's own S3.
 
 ## Every entry
 
