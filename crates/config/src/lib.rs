@@ -52,6 +52,8 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// A directory, which is absolute after loading, or `s3://bucket/prefix`.
     pub sink: String,
+    pub keep_records: Option<Duration>,
+    pub keep_summaries: Option<Duration>,
     pub prefix_groups: Option<PathBuf>,
     pub autonomous_systems: Option<PathBuf>,
     /// Bytes per node.
@@ -120,6 +122,8 @@ impl Default for Config {
             commit_interval: Duration::from_micros(crosstap_timing::DEFAULT_COMMIT_INTERVAL_US),
             failure_timeout: Duration::from_micros(crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US),
             sink: "records".into(),
+            keep_records: None,
+            keep_summaries: None,
             prefix_groups: None,
             autonomous_systems: None,
             memory: None,

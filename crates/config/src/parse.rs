@@ -18,6 +18,10 @@ pub(crate) const VERSION: i64 = 1;
 /// A cluster keeps the batch that it began with, so a file that names none keeps the meaning that it had in the
 /// first release. `init` writes today's default.
 const UNSTATED_BATCH: Duration = Duration::from_millis(250);
+/// The lower end keeps a slip such as `6m`, meant as months, from deleting a sink.
+const RETENTION_PERIODS: RangeInclusive<Duration> =
+    Duration::from_secs(3600)..=Duration::from_secs(100 * YEAR_S);
+const YEAR_S: u64 = 31_557_600;
 const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
 const EXCERPT_CHARS: usize = 60;
@@ -57,6 +61,10 @@ struct File {
     commit_interval: Quantity,
     failure_timeout: Quantity,
     sink: Option<Text>,
+    // These two bound the sink's size. Off, since what is deleted cannot be had again. Set them once it is known
+    // how long records and summaries are needed. See journal/retention.md.
+    keep_records: Quantity,
+    keep_summaries: Quantity,
     prefix_groups: Option<PathBuf>,
     autonomous_systems: Option<PathBuf>,
     memory: Quantity,
@@ -131,6 +139,8 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
             Some(sink) => self::sink(sink, &dir)?,
             None => dir.join(default.sink).display().to_string(),
         },
+        keep_records: retention_period("keep-records", &file.keep_records)?,
+        keep_summaries: retention_period("keep-summaries", &file.keep_summaries)?,
         prefix_groups: file.prefix_groups.as_ref().map(|path| dir.join(path)),
         autonomous_systems: file.autonomous_systems.as_ref().map(|path| dir.join(path)),
         memory: file.memory.as_ref().map(memory).transpose()?,
@@ -179,6 +189,10 @@ fn one_spelling<'a>(sites: impl Iterator<Item = &'a Text>) -> Result<(), Fault> 
 fn shards(value: &Spanned<i64>) -> Result<u16, Fault> {
     let shards = u16::try_from(*value.get_ref()).ok().filter(|&shards| shards > 0);
     shards.ok_or_else(|| Fault::at(value, "shards", format!("{} is not from 1 to 65535", value.get_ref())))
+}
+
+fn retention_period(key: &str, value: &Quantity) -> Result<Option<Duration>, Fault> {
+    value.is_some().then(|| duration(key, value, Duration::MAX, RETENTION_PERIODS)).transpose()
 }
 
 fn duration(

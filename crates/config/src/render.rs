@@ -17,6 +17,12 @@ pub(crate) fn render(config: &Config) -> String {
     ]
     .map(duration);
     let (shards, sink) = (config.shards, quote(&config.sink));
+    let keep = |key, period: Option<Duration>, example| match period {
+        Some(period) => format!("{key} = {}", duration(period)),
+        None => format!("# {key} = \"{example}\""),
+    };
+    let keep_records = keep("keep-records", config.keep_records, "7days");
+    let keep_summaries = keep("keep-summaries", config.keep_summaries, "90days");
     let autonomous_systems = match &config.autonomous_systems {
         Some(path) => format!("autonomous-systems = {}", quote(&path.to_string_lossy())),
         None => "# autonomous-systems = \"asn.mmdb\"".into(),
@@ -39,6 +45,11 @@ version = {VERSION}
 
 # Where records go: s3://BUCKET/PREFIX, or a directory that all nodes share.
 sink = {sink}
+
+# How long the sink keeps records, and the summaries that reports read. Without these, for ever.
+# The leader goes by its own file, so give every node the same.
+{keep_records}
+{keep_summaries}
 
 # A record closes after this much silence. A longer timeout delays every record by as much.
 # Once the cluster has started, change it with `crosstap admin set`.

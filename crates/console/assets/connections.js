@@ -93,10 +93,11 @@ async function exportedCards(wanted) {
         count: "More match than are shown. Narrow the search, or use crosstap records --joined --active.",
         time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
       }[answer.stopped_by],
+      answer.expired,
     ].join(" ");
     const records = withWords(answer);
     const title = `${records.length} ${answer === joined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
-    const isWhole = answer.stopped_by !== "time" && !problems.size;
+    const isWhole = answer.stopped_by !== "time" && !answer.expired && !problems.size;
     const empty = isWhole ? "None matches." : "Unknown: not everything was searched.";
     return [card(isWhole && !answer.stopped_by ? title : `At least ${title}`, note, recordTable(records, empty))];
   } catch (error) {

@@ -142,6 +142,7 @@ async fn records(
     if found.count == 0 && stopped_by.is_none() && api.table.is_none() {
         filter.check_names(&api.sink).await?;
     }
+    let expired = if api.table.is_none() { filter.expiry_note(&api.sink).await? } else { None };
     let columns = columns(joined);
     let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Problem::keep_first_of_each_file(&mut found.problems);
@@ -151,6 +152,7 @@ async fn records(
         "words": words,
         "stopped_by": stopped_by,
         "problems": found.problems,
+        "expired": expired,
         "table": api.table.as_ref().map(RecordStore::address),
     })))
 }

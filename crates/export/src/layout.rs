@@ -19,6 +19,8 @@ pub const WITHOUT_RECORDS: &str = ".open";
 const ABANDONED: &str = "abandoned.lost";
 /// Each node leaves a mark here as it starts, so a new cluster's sink holds only this.
 pub const NODES: &str = "nodes";
+/// Holds the marks that say up to when retention has deleted files.
+pub const EXPIRED: &str = "expired";
 /// A file that is there while `analyze` writes to the sink, and stays if the run is cut short.
 pub const UNFINISHED: &str = "analyze-unfinished";
 /// All that `analyze` leaves if it has nothing to export, so that its sink is no empty folder.

@@ -53,6 +53,7 @@ use crosstap_export::PrefixGroups;
 use crosstap_export::layout::marker_name;
 use crosstap_net::{Identity, Tls};
 use crosstap_protocol::clock::HostClock;
+use crosstap_sink::Retention;
 use disk::Disk;
 use driver::Driver;
 pub use founding::mark_existing_sink;
@@ -205,7 +206,9 @@ async fn join_and_serve(
     let to_node = services.node.clone();
     tokio::spawn(options.lists.clone().watch(move |groups| to_node.input(Input::Groups(groups))));
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
-    let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone());
+    let retention =
+        Retention { records: options.config.keep_records, summaries: options.config.keep_summaries };
+    let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone(), retention);
     let mut driver = Driver {
         me,
         workers,
@@ -247,9 +250,14 @@ async fn join_and_serve(
 }
 
 /// Starts the upkeep anew after each move of the sink, and each hang, which may keep its one thread for good.
-async fn keep_up(sink: NodeSink, node: Handle, consensus: Consensus<Replica>) -> std::io::Result<Infallible> {
+async fn keep_up(
+    sink: NodeSink,
+    node: Handle,
+    consensus: Consensus<Replica>,
+    retention: Retention,
+) -> std::io::Result<Infallible> {
     loop {
-        let _upkeep = upkeep::spawn(sink.clone(), node.clone(), consensus.clone())?;
+        let _upkeep = upkeep::spawn(sink.clone(), node.clone(), consensus.clone(), retention)?;
         sink.fresh_start().await;
     }
 }

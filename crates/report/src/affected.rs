@@ -95,7 +95,9 @@ pub async fn rank(
             ));
         }
     }
-    Ok(ranking.into_table(limit, open, problems))
+    let mut table = ranking.into_table(limit, open, problems);
+    table.notes.extend(filter.expiry_note(sink).await?);
+    Ok(table)
 }
 
 struct Ranking<'a> {

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_export::layout::{MINUTE_US, minutes_text};
+use crosstap_sink::{Expired, Source};
 
 use crate::text::Value;
 use crate::time::now_us;
@@ -58,7 +59,7 @@ impl Earlier {
     }
 
     /// Adds the columns of `earlier`, which answers its query, to `table`. Rows that only it has come last, up to `limit`.
-    pub fn join(&self, table: &mut Table, mut earlier: Table, limit: Option<usize>) {
+    pub fn join(&self, table: &mut Table, mut earlier: Table, limit: Option<usize>, expired: Expired) {
         let (keys, width) = (table.key_columns(), table.columns.len());
         let position = |column| table.columns.iter().position(|&own| own == column);
         let (compared, names): (Vec<_>, Vec<&str>) =
@@ -82,11 +83,9 @@ impl Earlier {
         }
         table.rows.truncate(limit.unwrap_or(usize::MAX));
         table.columns.extend(names);
-        if earlier.rows.is_empty() {
-            table.notes.push(format!(
-                "The earlier period, {}, has no such traffic.",
-                minutes_text(self.query.time.minutes())
-            ));
+        let minutes = self.query.time.minutes();
+        if earlier.rows.is_empty() && expired.kept(Source::Summaries, &minutes) == minutes {
+            table.notes.push(format!("The earlier period, {}, has no such traffic.", minutes_text(minutes)));
         }
         earlier.notes.retain(|note| !table.notes.contains(note));
         table.notes.extend(earlier.notes.iter().map(|note| format!("In the earlier period: {note}")));

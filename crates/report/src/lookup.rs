@@ -9,7 +9,7 @@ use crosstap_export::{
     Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
 };
 use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
-use crosstap_sink::{Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
+use crosstap_sink::{Expired, Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -113,6 +113,11 @@ impl RecordFilter {
         } else {
             Ok(())
         }
+    }
+
+    /// What to tell the user if some of the time range has expired. Ask it after the search, during which more may.
+    pub async fn expiry_note(&self, sink: &Sink) -> Result<Option<String>, SinkError> {
+        Ok(Expired::read(sink).await?.note(Source::Records, &self.time.minutes()))
     }
 
     /// When the records that pass were last seen, if none stayed open for more than `margin_us` after the range.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crosstap_export::Problem;
 use crosstap_export::layout::{MINUTE_US, minutes_text};
 use crosstap_export::summary::{Absence, Aggregate, NO_NAME, Scope, Summary, Wanted};
-use crosstap_sink::{Findings, Sink, SinkError, Source, Stretch, inspect, read_minute, stretches};
+use crosstap_sink::{Expired, Findings, Sink, SinkError, Source, Stretch, inspect, read_minute, stretches};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
 use crate::compare::Earlier;
@@ -61,7 +61,8 @@ pub async fn report_with_open(
         None => tabulate(sink, blank).await?,
     };
     if let Some(earlier) = &earlier {
-        earlier.join(&mut table, tabulate(sink, View { query: &earlier.query, ..blank }).await?, query.limit);
+        let answer = tabulate(sink, View { query: &earlier.query, ..blank }).await?;
+        earlier.join(&mut table, answer, query.limit, Expired::read(sink).await?);
     }
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
@@ -75,8 +76,11 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let links = names_dead_links || kind == Kind::Taps;
     let wanted = Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix) };
     let unit = by.unit();
-    let range = query.time.minutes();
-    let looked_back = range.start.saturating_sub(LOOK_BACK_MINUTES)..range.start;
+    // An expired minute may be half deleted.
+    let expired = Expired::read(sink).await?;
+    let range = expired.kept(Source::Summaries, &query.time.minutes());
+    let looked_back =
+        expired.kept(Source::Summaries, &(range.start.saturating_sub(LOOK_BACK_MINUTES)..range.start));
     let mut finder = DeadLinkFinder::at(now_us());
     if names_dead_links {
         look_back(sink, looked_back.clone(), &mut finder).await?;
@@ -179,11 +183,17 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     if all.is_abandoned {
         rows.iter_mut().for_each(forget_rates);
     }
+    // More may have expired during the reading.
+    let expiry = Expired::read(sink).await?.note(Source::Summaries, &query.time.minutes());
     Ok(Table {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
-        notes: [view.dead_link_notes(), doubts.notes(view, is_of_links), earlier_doubt.into_iter().collect()]
-            .concat(),
+        notes: [
+            view.dead_link_notes(),
+            doubts.notes(view, is_of_links),
+            earlier_doubt.into_iter().chain(expiry).collect(),
+        ]
+        .concat(),
         problems,
     })
 }

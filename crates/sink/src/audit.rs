@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::summaries::Listing;
-use crate::{MinuteWalk, Order, Sink, SinkError};
+use crate::{Expired, MinuteWalk, Order, Sink, SinkError};
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
 };
@@ -22,7 +22,7 @@ const REQUESTS_AT_ONCE: usize = 16;
 const MAX_PROBLEMS: usize = 1000;
 /// A node publishes a commit's files one by one, so a young file's counterpart may be on its way.
 const PUBLISHING_TIME: Duration = Duration::from_secs(30);
-/// Expiry by age takes the oldest day's record files in no particular order.
+/// A store's own expiry by age takes the oldest day's record files in no particular order.
 const EXPIRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The files from which an answer comes.
@@ -30,6 +30,16 @@ const EXPIRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 pub enum Source {
     Records,
     Summaries,
+}
+
+impl Source {
+    /// The folders that hold their minutes.
+    pub(crate) fn roots(self) -> &'static [&'static str] {
+        match self {
+            Source::Records => &[RECORDS, LONG_RECORDS],
+            Source::Summaries => &[SUMMARIES],
+        }
+    }
 }
 
 #[derive(Default)]
@@ -44,9 +54,27 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<V
     Ok(inspect(sink, minutes, source).await?.problems)
 }
 
-/// Checks the sink's files for these minutes. What is older than the oldest record file has expired, and the same
-/// goes for summaries unless they are the source.
+/// Checks the sink's files for these minutes, except those that the [`Expired`] marks cover. Without a mark, the operator
+/// may be deleting files. Then what is older than the oldest record file counts as expired, and the same goes for
+/// summaries unless they are the source.
 pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Findings, SinkError> {
+    let mut expired = Expired::read(sink).await?;
+    loop {
+        let found = inspect_kept(sink, minutes.clone(), source, expired).await?;
+        // What seems to be missing may have expired meanwhile.
+        if found.problems.is_empty() || std::mem::replace(&mut expired, Expired::read(sink).await?) == expired
+        {
+            return Ok(found);
+        }
+    }
+}
+
+async fn inspect_kept(
+    sink: &Sink,
+    minutes: Range<u64>,
+    source: Source,
+    expired: Expired,
+) -> Result<Findings, SinkError> {
     let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst);
     let first = |root| async move { walk(root).next().await };
     let (top, usual, long, summaries) =
@@ -56,14 +84,17 @@ pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: Source) -> Result
         Some(_) if source == Source::Records => walk(RECORDS).next_with_files().await?.unwrap_or(u64::MAX),
         minute => minute.unwrap_or(0),
     };
+    let records_from = expired.before(Source::Records).or(usual.into_iter().chain(long).min());
+    let oldest_summary = if source == Source::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) };
     let mut audit = Audit {
         sink,
         source,
         began: SystemTime::now(),
-        minutes: minutes.start.max(usual.into_iter().chain(long).min().unwrap_or(u64::MAX))..minutes.end,
+        minutes: minutes.start.max(records_from.unwrap_or(u64::MAX))..minutes.end,
+        records_expired_before: expired.before(Source::Records),
         first_usual_minute: usual.unwrap_or(0),
         first_filled_minute: filled,
-        summaries_from: if source == Source::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) },
+        summaries_from: expired.before(Source::Summaries).unwrap_or(oldest_summary),
         open: Vec::new(),
         summaries_only: BTreeSet::new(),
         listed: BTreeMap::new(),
@@ -85,6 +116,8 @@ struct Audit<'a> {
     source: Source,
     began: SystemTime,
     minutes: Range<u64>,
+    /// With this mark, the next two are not needed to guess what has expired.
+    records_expired_before: Option<u64>,
     first_usual_minute: u64,
     /// The folders from that minute to this one are empty, as expiry by age leaves them.
     first_filled_minute: u64,
@@ -248,7 +281,11 @@ impl Audit<'_> {
         {
             return Ok(None);
         }
-        if layout::is_nodes_commit(name) {
+        if let Some(first_kept) = self.records_expired_before {
+            if minute < first_kept || self.is_being_published(holder, name).await? {
+                return Ok(None);
+            }
+        } else if layout::is_nodes_commit(name) {
             if minute < self.first_usual_minute {
                 return Ok(None);
             }

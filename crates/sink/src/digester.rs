@@ -10,7 +10,9 @@ use crosstap_export::layout::{SUMMARIES, minute_folder};
 use crosstap_export::summary::{DigestBuilder, Wanted};
 
 use crate::digests::{LENGTHS, SHORT_RANGE, Span, list_day};
-use crate::{MinuteWalk, Order, Sink, SinkError, Source, inspect, off_thread, read_digest, read_minute};
+use crate::{
+    Expired, MinuteWalk, Order, Sink, SinkError, Source, inspect, off_thread, read_digest, read_minute,
+};
 
 /// The most new spans that one step takes on, so that catching up does not hold up the caller's other work.
 const NEW_SPANS_PER_STEP: usize = 3;
@@ -76,12 +78,14 @@ async fn find_span(sink: &Sink, minutes: Range<u64>, order: Order) -> Result<Opt
 async fn renew(sink: &Sink, shortest: Span, end: u64) -> Result<(), SinkError> {
     let minute = shortest.minutes().start;
     let mut day = Day { sink, digests: list_day(sink, minute).await? };
-    let path = day.make_of_minutes(shortest).await?;
+    // Retention would delete a digest that begins earlier.
+    let first_kept = Expired::read(sink).await?.before(Source::Summaries).unwrap_or(0);
+    let is_due = |span: Span| first_kept <= span.minutes().start && span.minutes().end <= end;
+    let path = if is_due(shortest) { day.make_of_minutes(shortest).await? } else { None };
     day.keep_only(shortest, path).await?;
     for &[part_length, length] in LENGTHS.array_windows() {
         let span = Span::around(minute, length);
-        let path =
-            if span.minutes().end <= end { day.make_of_digests(span, part_length).await? } else { None };
+        let path = if is_due(span) { day.make_of_digests(span, part_length).await? } else { None };
         day.keep_only(span, path).await?;
     }
     Ok(())

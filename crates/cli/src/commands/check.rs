@@ -36,6 +36,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     ] {
         println!("{key:16} {}", format_duration(value));
     }
+    for (key, period) in [("keep-records", config.keep_records), ("keep-summaries", config.keep_summaries)] {
+        period.inspect(|&period| println!("{key:16} {}", format_duration(period)));
+    }
     if let Some(bytes) = config.memory {
         println!("memory           {}", bytesize::ByteSize(bytes));
     }

@@ -69,6 +69,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .await?
     };
     let printed = rows.finish()?;
+    if let Place::Sink(sink) = &place
+        && let Some(note) = args.filter.expiry_note(sink).await?
+    {
+        eprintln!("crosstap: {note}");
+    }
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {
         match &place {

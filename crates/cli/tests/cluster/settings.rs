@@ -5,6 +5,8 @@ use std::time::Duration;
 use std::{fs, thread};
 
 use crosstap_agent::wall_us;
+use crosstap_config::Config;
+use crosstap_export::layout::{RECORDS, minute_folder};
 use crosstap_protocol::status::{SettingsStatus, Status};
 use crosstap_timing::SECOND;
 
@@ -91,4 +93,21 @@ fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     succeed(&mut rig.command("admin set --idle-timeout 2s"));
     assert_eq!(rig.wait_for_export(3).len(), 3);
     assert_eq!(rig.cluster.status().unwrap().totals.late_records, 0);
+}
+
+#[test]
+fn the_leader_deletes_records_that_have_outlived_their_period() {
+    let settings = Config { keep_records: Some(Duration::from_secs(3600)), ..Config::default() };
+    let mut rig = Rig::with_settings(1, &["a"], settings);
+    let sink = rig.sink();
+    let [old, young] = [7, 8].map(|minute| sink.join(minute_folder(RECORDS, minute)).join("n.1m.parquet"));
+    // The first sweep must see all of this.
+    rig.cluster.nodes[0].kill().unwrap();
+    (0..130).for_each(|minute| fs::create_dir_all(sink.join(minute_folder(RECORDS, minute))).unwrap());
+    fs::write(&old, "").and(fs::write(&young, "")).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    rig.cluster.wait_for("delete the old file", LIMIT, |_| !old.exists()).unwrap();
+    fs::remove_file(young).unwrap();
+    let said = succeed(crosstap("records").arg(&sink));
+    assert!(said.contains("Records from before 1970-01-01 00:08 have expired."), "{said}");
 }

@@ -44,6 +44,8 @@ fn a_large_cluster_is_read_back_as_it_was_created() {
         max_skew: Duration::ZERO,
         sink: "/a \"quoted\" \\ dir".into(),
         prefix_groups: Some("/etc/prefixes".into()),
+        keep_records: Some(Duration::from_secs(36 * 3600)),
+        keep_summaries: Some(Duration::from_secs(400 * 86_400)),
         memory: Some((64 << 20) + 1),
         taps: (0..1200).map(|at| TapEntry { name: format!("Tap_{at}"), site: "a".into() }).collect(),
         ..config(&"abcdefg".repeat(30))
@@ -80,6 +82,8 @@ fn a_fault_is_named_with_its_line() {
         ("failure-timeout = '100ms'", "failure-timeout: 100ms is not from 400ms to 10m"),
         ("idle-timeout = '100ms'", "max-skew (250ms) must be shorter than idle-timeout"),
         ("shards = 70000", "shards: 70000 is not from 1"),
+        ("keep-records = '6m'", "6m is not from 1h to 100years"),
+        ("keep-summaries = 0", "is not a duration"),
         ("memory = '24'", "less than 32.0 MiB"),
         ("memory = 'lots'", "is not a size"),
         ("sink = 'http://host/x'", "neither a directory nor s3://"),

@@ -105,3 +105,17 @@ async fn most_is_not_rounded_to_all() {
     let page = render(&chromium, &server, "?range=15m").await;
     assert!(page.contains("<span>Established</span><b>&gt;99.9%</b>"), "{page}");
 }
+
+#[tokio::test]
+async fn a_search_of_expired_minutes_does_not_say_that_none_matches() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    std::fs::create_dir(server.dir.path().join("expired")).unwrap();
+    std::fs::write(server.dir.path().join("expired/connections-before-2027-01-15_08_00"), "").unwrap();
+    let page =
+        render(&chromium, &server, "?view=connections&from=2027-01-15T07:00Z&to=2027-01-15T07:10Z").await;
+    assert!(
+        page.contains("before 2027-01-15 08:00 have expired") && !page.contains("None matches"),
+        "{page}"
+    );
+}

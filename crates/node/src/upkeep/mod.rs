@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod drops;
+mod retention;
 mod rota;
 mod samples;
 
@@ -12,7 +13,7 @@ use crosstap_consensus::Consensus;
 use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_sink::{Digester, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
+use crosstap_sink::{Digester, Retention, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
 use drops::UnwrittenDrops;
 use rota::Rota;
 use samples::Sample;
@@ -29,12 +30,20 @@ const SETTLING_MINUTES: u64 = 15;
 ///
 /// A roll-up allocates for each of thousands of files. The allocator keeps what is freed for the thread that allocated
 /// it, so on a shared pool every thread would come to hold a roll-up's worth. Hence two threads of its own.
-pub fn spawn(sink: NodeSink, node: Handle, consensus: Consensus<Replica>) -> std::io::Result<impl Drop> {
+pub fn spawn(
+    sink: NodeSink,
+    node: Handle,
+    consensus: Consensus<Replica>,
+    retention: Retention,
+) -> std::io::Result<impl Drop> {
     let runtime =
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build()?;
     let (running, stopped) = tokio::sync::oneshot::channel::<()>();
     std::thread::Builder::new().name("upkeep".into()).spawn(move || {
         runtime.spawn(abandoned::mark_minutes(sink.clone(), node.clone(), consensus));
+        if retention != Retention::default() {
+            runtime.spawn(retention::delete_expired(sink.clone(), node.clone(), retention));
+        }
         runtime.spawn(keep_up(sink, node));
         _ = runtime.block_on(stopped);
         runtime.shutdown_background();

@@ -171,6 +171,23 @@ impl Directory {
         Ok(rustix::fs::fsync(&folder)?)
     }
 
+    pub fn delete_all(&self, mut folder: &str, paths: &[String]) -> io::Result<()> {
+        let root = self.open()?;
+        for path in paths {
+            match rustix::fs::unlinkat(&root, path, AtFlags::empty()) {
+                Ok(()) | Err(Errno::NOENT) => {}
+                Err(error) => return Err(naming(path, error.into())),
+            }
+        }
+        // Removing a folder fails unless it is empty.
+        while let Some((parent, _)) = folder.rsplit_once('/')
+            && rustix::fs::unlinkat(&root, folder, AtFlags::REMOVEDIR).is_ok()
+        {
+            folder = parent;
+        }
+        Ok(())
+    }
+
     /// The files at any depth under the folder.
     pub fn files(&self, folder: &str) -> io::Result<Vec<String>> {
         let root = self.open()?;

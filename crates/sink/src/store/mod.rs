@@ -22,6 +22,7 @@ use crosstap_export::layout::{MARKER_PREFIX, NODES, NOTHING_FOUND, RECORDS, SUMM
 use crosstap_export::{ExportFile, FormatError, Problem};
 
 const PUTS_AT_ONCE: usize = 8;
+const DELETES_AT_ONCE: usize = 32;
 /// How long an upload to S3 waits to learn the age of an earlier one.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Syncing a file system also waits for other programs' writes, so it pays only for so many files.
@@ -291,6 +292,17 @@ impl Sink {
         };
         self.describe("delete", path, outcome)
             .or_else(|error| if error.is_not_found() { Ok(()) } else { Err(error) })
+    }
+
+    /// Deletes those of the files that are there. In a directory it then removes `folder`, and those above it, while they
+    /// are empty and not at the sink's top. A crash of the machine may undo any of it.
+    pub(crate) async fn delete_all(&self, folder: &str, paths: Vec<String>) -> Result<(), SinkError> {
+        if let Store::Directory(dir) = &self.store {
+            let outcome = on_disk(dir, folder, move |dir, folder| dir.delete_all(folder, &paths)).await;
+            return self.describe("delete from", folder, outcome);
+        }
+        let delete = |path: String| async move { self.delete(&path).await };
+        stream::iter(paths).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect().await
     }
 
     /// The paths of all files at any depth under the folder, sorted. `""` is the whole sink.

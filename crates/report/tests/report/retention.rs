@@ -1,0 +1,188 @@
+//! What retention deletes, and what readers say afterwards.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crosstap_export::layout::{DAY_MINUTES, MINUTE_US, RECORDS, SUMMARIES, minute_folder};
+use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
+use crosstap_record::Record;
+use crosstap_report::{Kind, RecordFilter, find_records, report};
+use crosstap_sink::{Cursor, Expirer, MinuteWalk, Order, Registration, Retention, Sink, Swept, digest_all};
+use crosstap_testkit::{PushWhole, RecordMaker, S3Fault, S3Mock};
+use futures::TryStreamExt;
+use tempfile::TempDir;
+
+use crate::fixture::options;
+
+/// 2027-01-15 00:00. The tests count their minutes from here.
+const START: u64 = 20_833 * DAY_MINUTES;
+/// With the 62 minutes that are kept to spare, a period of one hour keeps so many.
+const KEPT_FOR_AN_HOUR: u64 = 122;
+
+/// A commit with a record in each of the minutes, and a gap of one tap before them.
+fn commit(minutes: Range<u64>, gap: Range<u64>) -> Vec<ExportFile> {
+    let maker = RecordMaker::new(1, 3);
+    let mut exporter =
+        Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
+    let time_us = |minute| (START + minute) * MINUTE_US;
+    for (time_us, record) in minutes.clone().map(time_us).zip(maker) {
+        exporter.push_whole(&Record { first_seen_us: time_us, last_seen_us: time_us, ..record });
+    }
+    if !gap.is_empty() {
+        exporter.note_gap(0, time_us(gap.start)..time_us(gap.end));
+    }
+    seal(&format!("analyze-{}-{}", minutes.start, minutes.end), vec![exporter.cut()])
+}
+
+fn commits(minutes: Range<u64>) -> Vec<ExportFile> {
+    minutes.flat_map(|minute| commit(minute..minute + 1, 0..0)).collect()
+}
+
+fn directory(files: Vec<ExportFile>) -> (TempDir, Sink) {
+    let dir = tempfile::tempdir().unwrap();
+    for ExportFile { path, bytes } in files {
+        let path = dir.path().join(path);
+        std::fs::create_dir_all(path.parent().unwrap()).and_then(|()| std::fs::write(path, bytes)).unwrap();
+    }
+    let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+    (dir, sink)
+}
+
+/// Zero hours is for ever.
+fn keeping(record_hours: u64, summary_hours: u64) -> Expirer {
+    let period = |hours| (hours > 0).then(|| Duration::from_secs(3600 * hours));
+    Expirer::new(Retention { records: period(record_hours), summaries: period(summary_hours) })
+}
+
+/// The first minutes that have a folder of records and of summaries.
+async fn oldest(sink: &Sink) -> [u64; 2] {
+    let first = async |root| MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst).next().await;
+    [first(RECORDS).await, first(SUMMARIES).await].map(|minute| minute.unwrap().unwrap() - START)
+}
+
+/// The numbers of records and of problems that a look-up of everything gives.
+async fn look_up(sink: &Sink) -> (usize, usize) {
+    let search = find_records(sink, RecordFilter::default(), Order::OldestFirst).unwrap();
+    let found: Vec<_> = search.try_collect().await.unwrap();
+    found.iter().fold((0, 0), |sums, found| (sums.0 + found.records.len(), sums.1 + found.problems.len()))
+}
+
+#[tokio::test]
+async fn records_and_summaries_each_go_after_their_own_period_and_readers_say_so() {
+    for (hours, first_kept) in
+        [((1, 2), [178, 118]), ((2, 1), [118, 178]), ((1, 0), [178, 0]), ((0, 0), [0, 0])]
+    {
+        let (_dir, sink) = directory(commits(0..300));
+        keeping(hours.0, hours.1).sweep(&sink, START + 300).await.unwrap();
+        assert_eq!(oldest(&sink).await, first_kept);
+        let note = |what, minute: u64| {
+            let time = format!("2027-01-15 {:02}:{:02}", minute / 60, minute % 60);
+            (minute > 0).then(|| format!("{what} from before {time} have expired."))
+        };
+        assert_eq!(look_up(&sink).await, (300 - first_kept[0] as usize, 0));
+        assert_eq!(RecordFilter::default().expiry_note(&sink).await.unwrap(), note("Records", first_kept[0]));
+        let table = report(&sink, Kind::Asymmetry, &options("--by minute")).await.unwrap();
+        assert_eq!((table.rows.len(), table.problems), (300 - first_kept[1] as usize, Vec::new()));
+        assert_eq!(
+            table.notes.into_iter().find(|note| note.contains("expired")),
+            note("Summaries", first_kept[1])
+        );
+
+        let recent = "--from 2027-01-15T02:58 --to 2027-01-15T03:30";
+        assert_eq!(options::<RecordFilter>(recent).expiry_note(&sink).await.unwrap(), None);
+        let compared =
+            report(&sink, Kind::Asymmetry, &options(&format!("{recent} --compare 2h"))).await.unwrap();
+        let earlier =
+            Vec::from_iter(compared.notes.into_iter().filter(|note| note.contains("earlier period")));
+        assert_eq!(earlier, Vec::from_iter(note("In the earlier period: Summaries", first_kept[1])));
+    }
+}
+
+#[tokio::test]
+async fn the_oldest_files_that_should_be_kept_are_missed() {
+    let (dir, sink) = directory(commits(0..130));
+    keeping(1, 0).sweep(&sink, START + 130).await.unwrap();
+    std::fs::remove_dir_all(dir.path().join(minute_folder(RECORDS, START + 8))).unwrap();
+    assert_eq!(look_up(&sink).await, (KEPT_FOR_AN_HOUR as usize - 1, 1));
+}
+
+#[tokio::test]
+async fn no_wrong_clock_deletes_young_files() {
+    const YEAR: u64 = 365 * DAY_MINUTES;
+    let (_dir, sink) = directory(commits(0..58));
+    assert_eq!(keeping(1, 1).sweep(&sink, START + YEAR).await.unwrap(), Swept::default(), "the node's");
+
+    let (_dir, sink) = directory([commits(0..58), commit(YEAR..YEAR + 2, 58..YEAR)].concat());
+    assert_eq!(keeping(1, 1).sweep(&sink, START + YEAR + 2).await.unwrap(), Swept::default(), "all clocks");
+
+    let (_dir, sink) = directory(commits(0..300));
+    assert_eq!(keeping(1, 1).sweep(&sink, START + 58).await.unwrap(), Swept::default(), "the taps'");
+}
+
+#[tokio::test]
+async fn what_is_unshipped_or_partly_young_or_not_crosstaps_is_spared() {
+    let (old, long) = (commits(0..2), commit(1..10, 0..0));
+    let (_dir, sink) = directory([commits(0..130), long.clone()].concat());
+    let strays = [RECORDS, SUMMARIES].map(|root| minute_folder(root, START + 3) + "/my notes.parquet");
+    for path in &strays {
+        sink.put(path, "mine".into()).await.unwrap();
+    }
+    let (shipper, mut expirer) = (Cursor::new(&sink, "kafka"), keeping(1, 1));
+    shipper.register(&Registration { from_minute: 0, addresses: "real".into() }).await.unwrap();
+    let mut delivered = sink.list(RECORDS).await.unwrap();
+    delivered.retain(|path| *path != old[0].path);
+    shipper.note_delivered("1-of-1", &delivered).await.unwrap();
+
+    let swept = expirer.sweep(&sink, START + 130).await.unwrap();
+    assert_eq!((swept.spared_files, swept.awaiting_shippers), (1, ["kafka".to_owned()].into()));
+    for path in [&old[0].path, &long[0].path].into_iter().chain(&strays) {
+        sink.get(path).await.unwrap();
+    }
+    shipper.note_delivered("1-of-1", std::slice::from_ref(&old[0].path)).await.unwrap();
+    assert_eq!(
+        expirer.sweep(&sink, START + 130).await.unwrap(),
+        Swept { deleted_files: 1, ..Swept::default() }
+    );
+
+    sink.put_all(commits(130..132)).await.unwrap();
+    expirer.sweep(&sink, START + 132).await.unwrap();
+    assert!(sink.get(&long[0].path).await.unwrap_err().is_not_found());
+    assert_eq!(look_up(&sink).await, (KEPT_FOR_AN_HOUR as usize, 0));
+}
+
+#[tokio::test]
+async fn digests_go_with_their_first_minute_and_do_not_come_back() {
+    let (_dir, sink) = directory(commits(0..197));
+    digest_all(&sink, START + 197).await.unwrap();
+    let kept = report(&sink, Kind::Asymmetry, &options("--from 2027-01-15T01:15")).await.unwrap().rows;
+    keeping(0, 1).sweep(&sink, START + 197).await.unwrap();
+    for _ in 0..2 {
+        let digests = sink.entries("summaries/2027-01-15").await.unwrap().files;
+        assert!(digests[0].starts_with("summaries/2027-01-15/0120-10m-"), "{digests:?}");
+        assert_eq!(report(&sink, Kind::Asymmetry, &options("")).await.unwrap().rows, kept);
+        digest_all(&sink, START + 197).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn on_s3_a_sweep_that_fails_halfway_leaves_no_problem_and_the_next_finishes() {
+    let mock = S3Mock::start();
+    commits(0..130).iter().for_each(|file| mock.insert(&file.path, &file.bytes));
+    let sink = Sink::open_s3(S3Mock::SINK, mock.settings()).unwrap();
+    let refuses = |method: &str, key: &str| method == "DELETE" && key.contains("/00/04/");
+    mock.set_faults(move |method, key| refuses(method, key).then_some(S3Fault::Status(403)));
+    assert!(keeping(1, 1).sweep(&sink, START + 128).await.is_err());
+    let table = report(&sink, Kind::Asymmetry, &options("--by minute")).await.unwrap();
+    assert_eq!((table.rows.len(), table.problems), (124, Vec::new()));
+
+    mock.set_faults(|_, _| None);
+    // The last is a leader whose clock is behind.
+    for present in [129, 130, 129] {
+        keeping(1, 1).sweep(&sink, START + present).await.unwrap();
+    }
+    assert_eq!(oldest(&sink).await, [8, 8]);
+    let marks = ["connections", "summaries"]
+        .map(|what| [7, 8].map(|minute| format!("expired/{what}-before-2027-01-15_00_0{minute}")));
+    assert_eq!(sink.list("expired").await.unwrap(), marks.concat());
+}
