@@ -27,6 +27,35 @@ impl<'a> BitWriter<'a> {
         self.bits += width as usize;
     }
 
+    /// Goes on after the first so many `bits`.
+    #[inline(always)]
+    pub fn resume(bytes: &'a mut [u8], bits: usize) -> BitWriter<'a> {
+        BitWriter { word: low_bits(bytes[bits / 8].into(), bits as u32 % 8).into(), bytes, bits }
+    }
+
+    /// Puts back the `later` bytes, which were there from its last byte on before it overwrote them.
+    #[inline(always)]
+    pub fn rejoin(mut self, later: [u8; 8]) {
+        self.word |= u64::from_le_bytes(later);
+        self.put(0, 0);
+    }
+
+    /// Takes `width` bits, `N` bytes at a time, so its bytes must have `N` to spare. `bytes_at` gives those that begin at
+    /// a bit, which may be up to seven before the first.
+    #[inline(always)]
+    pub fn put_many<const N: usize>(&mut self, width: usize, bytes_at: impl Fn(i32) -> [u8; N]) {
+        let (bytes, bit, mut done) = (&mut self.bytes[self.bits / 8..], self.bits % 8, 0);
+        let last = (bit + width) / 8;
+        while done <= last {
+            bytes[done..done + N].copy_from_slice(&bytes_at(8 * done as i32 - bit as i32));
+            done += N;
+        }
+        bytes[0] = bytes[0] & u8::MAX << bit | self.word as u8;
+        self.bits += width;
+        bytes[last] &= !(u8::MAX << (self.bits % 8));
+        self.word = bytes[last].into();
+    }
+
     /// How many bytes the stream takes.
     #[inline(always)]
     pub fn finish(self) -> usize {

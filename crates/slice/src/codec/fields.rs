@@ -5,21 +5,6 @@ use std::hint::select_unpredictable as select;
 
 use super::bits::{BitReader, BitWriter, WORD_BITS, low_bits};
 
-/// Repeats `$body` for each `$at` below `$count`, without a loop. The compiler then works out whatever the body reads
-/// from a constant table.
-macro_rules! unrolled {
-    (for $at:ident in 0..$count:tt $body:block) => {
-        unrolled!($at, $count, $body, 0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15)
-    };
-    ($at:ident, $count:tt, $body:block, $($each:literal)*) => {{
-        const { assert!($count <= 16) };
-        $(#[allow(unused_assignments)] if const { $each < $count } {
-            let $at: usize = const { $each % $count };
-            $body
-        })*
-    }};
-}
-
 /// The 2^`width` numbers from `base` on. Sums wrap at 32 bits.
 #[derive(Clone, Copy, Default, bytemuck::Zeroable)]
 pub struct Class {

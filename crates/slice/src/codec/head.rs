@@ -1,6 +1,7 @@
 //! A lane's *head*: how many packets it has, its unit, and its first packet.
 
 use crosstap_packet::{Flags, Marks, Side};
+use fearless_simd::prelude::*;
 
 use super::bits::{BitReader, BitWriter};
 use super::fields::{Field, Record, SAME, ZERO, change, near, value};
@@ -80,6 +81,13 @@ impl Head {
         let [len, _, _, _, ip_id, control, ..] = self.first.shape;
         let flags = control & u32::from(Flags::SYN.0 | Flags::ACK.0);
         (flags | control >> MARKS_SHIFT & 1 | u32::from(len != 0) << 2 | u32::from(ip_id != 0) << 3) as usize
+    }
+
+    /// The same for a vector of first packets.
+    #[inline(always)]
+    pub fn summaries<S: Simd>(len: S::u32s, ip_id: S::u32s, control: S::u32s) -> S::u32s {
+        let flags = control & u32::from(Flags::SYN.0 | Flags::ACK.0);
+        flags | control >> MARKS_SHIFT & 1 | len.min(1) << 2 | ip_id.min(1) << 3
     }
 
     /// The numbers that are expected of the next lane, if this is its `sender`.

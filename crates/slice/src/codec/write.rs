@@ -2,14 +2,16 @@
 
 use std::ops::Range;
 
+use bytemuck::zeroed_box;
 use bytes::Bytes;
-use crosstap_packet::{Packet, Segment, Side};
+use crosstap_packet::{CACHE_LINE_BYTES, Packet, Row, Segment, Side, prefetch_far};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::bits::BitWriter;
-use super::classify::{Block, ENOUGH_PACKETS, FIRST_SLOT};
+use super::block::{Block, ENOUGH_PACKETS, FIRST_SLOT, symbol};
 use super::directory::{Assembler, Piece};
 use super::head::Head;
+use super::stream::{Packer, Stream};
 use super::symbols::clocks;
 use super::write_tables::WRITE_TABLES;
 use super::{MAX_STEP_US, PIECE_PACKETS, lone};
@@ -41,8 +43,9 @@ pub struct SliceWriter {
     planned: Vec<Planned>,
     /// The slots of those lanes in the block that have more than a head.
     long_lanes: Vec<Range<usize>>,
-    /// A piece's clocks, before they are turned round.
-    clocks: Vec<u8>,
+    packer: Box<Packer>,
+    shapes: Box<Stream>,
+    clocks: Box<Stream>,
     assembler: Assembler,
 }
 
@@ -94,8 +97,8 @@ impl SliceWriter {
     /// Every `level` writes the same bytes.
     pub fn new(level: Level) -> SliceWriter {
         let (planned, long_lanes, assembler) = Default::default();
-        let (block, clocks) = (bytemuck::zeroed_box(), vec![0; Assembler::PIECE_ROOM]);
-        SliceWriter { level, block, planned, long_lanes, clocks, assembler }
+        let (block, packer, shapes, clocks) = (zeroed_box(), zeroed_box(), zeroed_box(), zeroed_box());
+        SliceWriter { level, block, planned, long_lanes, packer, shapes, clocks, assembler }
     }
 
     pub fn write_sorted(&mut self, sorted: &Sorted) -> Bytes {
@@ -175,38 +178,49 @@ impl SliceWriter {
                 starts[lane] as usize..ends[lane] as usize,
                 bounds[lane] as usize,
             );
+            // A long run does not fit the cache. This fetches the piece after the next, into which cutting looks ahead.
+            let next = sorted.rows[ends[lane] as usize..].as_ptr();
+            let bytes = (ends[lane] - starts[lane]) as usize * size_of::<Row>();
+            (0..bytes)
+                .step_by(CACHE_LINE_BYTES)
+                .for_each(|at| prefetch_far(next.wrapping_byte_add(bytes + at)));
             bounds[lane + 1] = bounds[lane] + (ends[lane] - starts[lane]);
         }
         self.planned.push(Planned { key: run as u32, bounds });
     }
 
     fn write_block(&mut self, sorted: &Sorted, observer: &mut Option<Observer>) {
-        dispatch!(self.level, simd => self.classify(simd));
+        let end = self.planned.last().expect("a block has a piece").bounds[Sorted::LANES] as usize;
+        dispatch!(self.level, simd => self.begin_lanes(simd));
+        // The slot after the last packet goes along, since its start in a stream is where the last lane ends.
+        dispatch!(self.level, simd => self.block.classify(simd, end + 1));
         if let Some(observer) = observer {
             let block = &*self.block;
             for Range { start, end } in self.long_lanes.iter().cloned() {
                 let head = Head { first: block.packet(start), ..Head::default() };
-                observer(
-                    head.summary(),
-                    &block.shapes.symbols[start + 1..end],
-                    &block.clocks.symbols[start + 1..end],
-                );
+                let later = |symbols: &[u32]| {
+                    Vec::from_iter(symbols[start + 1..end].iter().map(|own| own & symbol::CLASSES))
+                };
+                observer(head.summary(), &later(&block.shapes.symbols), &later(&block.clocks.symbols));
             }
         }
-        dispatch!(self.level, simd => self.look_up(simd));
-        dispatch!(self.level, _ => self.write_pieces(sorted));
+        dispatch!(self.level, simd => self.block.look_up(simd, &WRITE_TABLES, end + 1));
+        dispatch!(self.level, simd => self.packer.pack_shapes(simd, &self.block, end, &mut self.shapes));
+        dispatch!(self.level, simd => self.packer.pack_clocks(simd, &self.block, end, &mut self.clocks));
+        dispatch!(self.level, simd => self.write_pieces(simd, sorted));
         self.planned.clear();
     }
 
+    /// Marks the heads, and chooses the units.
     #[inline(always)]
-    fn classify<S: Simd>(&mut self, simd: S) {
-        let end = self.planned.last().expect("a block has a piece").bounds[Sorted::LANES] as usize;
+    fn begin_lanes<S: Simd>(&mut self, simd: S) {
         self.long_lanes.clear();
         // Each lane is listed and then kept or overwritten, which needs no branch.
         self.long_lanes.resize(Sorted::LANES * self.planned.len(), 0..0);
         let mut count = 0;
         for piece in &self.planned {
             for lane in 0..Sorted::LANES {
+                self.block.is_later[piece.slots(lane).start] = 0;
                 self.long_lanes[count] = piece.slots(lane);
                 count += usize::from(piece.slots(lane).len() > 1);
             }
@@ -215,23 +229,10 @@ impl SliceWriter {
         for slots in &self.long_lanes {
             self.block.choose_unit(simd, slots.clone());
         }
-        self.block.classify(simd, end);
     }
 
     #[inline(always)]
-    fn look_up<S: Simd>(&mut self, simd: S) {
-        let mut end = 0;
-        for slots in &self.long_lanes {
-            let head = Head { first: self.block.packet(slots.start), ..Head::default() };
-            self.block.mark_head(slots.start, head.summary());
-            self.block.mark_head(slots.end, 0);
-            end = slots.end + 1;
-        }
-        self.block.look_up(simd, &WRITE_TABLES, end);
-    }
-
-    #[inline(always)]
-    fn write_pieces(&mut self, sorted: &Sorted) {
+    fn write_pieces<S: Simd>(&mut self, simd: S, sorted: &Sorted) {
         let block = &*self.block;
         for piece in &self.planned {
             let packets = (piece.bounds[Sorted::LANES] - piece.bounds[0]) as u16;
@@ -241,9 +242,7 @@ impl SliceWriter {
                 continue;
             }
             let room = self.assembler.room(&sorted.keys[piece.key as usize]);
-            // Turning them round reads whole words, up to one before their start.
-            let turned = &mut self.clocks[..Assembler::PIECE_ROOM];
-            let (mut front, mut back) = (BitWriter::new(room), BitWriter::new(&mut turned[TURNED_BYTES..]));
+            let mut front = BitWriter::new(room);
             let (lanes, mut time, mut previous) = (piece.lanes(), u32::MAX, None);
             for lane in 0..Sorted::LANES {
                 let first = block.packet(piece.slots(lane).start).clocks[clocks::TIME];
@@ -254,19 +253,11 @@ impl SliceWriter {
                 let (head, slots) = (piece.head(block, lane), piece.slots(lane));
                 head.write(&mut front, previous.as_ref(), time);
                 previous = Some(head);
-                if slots.len() > 1 {
-                    block.write_shapes(&mut front, slots.start + 1..slots.end);
-                    block.write_clocks(&mut back, slots.start + 1..slots.end);
-                }
+                self.shapes.copy(simd, slots, &mut front);
             }
-            let (front, back) = (front.finish(), back.finish());
-            for done in (0..back).step_by(TURNED_BYTES) {
-                let word: &[u8; TURNED_BYTES] = turned[back - done..].first_chunk().expect("it has room");
-                let out = &mut room[front + done..][..TURNED_BYTES];
-                out.copy_from_slice(&std::array::from_fn::<_, TURNED_BYTES, _>(|at| {
-                    word[TURNED_BYTES - 1 - at]
-                }));
-            }
+            let (front, slots) =
+                (front.finish(), piece.bounds[0] as usize..piece.bounds[Sorted::LANES] as usize);
+            let back = self.clocks.copy_backwards(simd, slots, &mut room[front..]);
             self.assembler.add(
                 sorted.keys,
                 piece.key,
@@ -282,9 +273,6 @@ fn write_lone(assembler: &mut Assembler, sorted: &Sorted, key: u32, segment: &Se
     let bytes = lone::write(assembler.room(&sorted.keys[key as usize]), segment) as u16;
     assembler.add(sorted.keys, key, Piece { start: 0, bytes, packets: 1, time: segment.time_us as u32 });
 }
-
-/// So many of the clocks' bytes are turned round at once.
-const TURNED_BYTES: usize = 64;
 
 /// A place among the sorted rows for each lane of a run.
 type Rows = [u32; Sorted::LANES];

@@ -1,127 +1,129 @@
 //! The codes, as a writer looks them up.
+//!
+//! A packet's part takes two look-ups. Its *key* gives its symbol's [`mod@listing`]. That and the previous packet's
+//! listing give the place of its [`mod@word`]. No look-up depends on another of its kind, so they all overlap.
 
 use std::sync::LazyLock;
 
 use bytemuck::{Zeroable, zeroed_box};
 
-use super::codes::{
-    CONTEXTS, FIRST_SUMMARY, HASH_BITS, Model, NUMBER_BITS, NUMBERS, UNLISTED, WIDE_BITS, hash, raw_bits,
-};
-use super::fields::Field;
+use super::codes::{CONTEXTS, FIRST_SUMMARY, HASH_BITS, HASH_FACTOR, Model, NUMBER_BITS, UNLISTED, hash};
+use super::fields::numbers_bits;
+use super::head::Head;
 use super::symbols::{clocks, shape};
 
 #[derive(Zeroable)]
 pub struct WriteTables {
+    /// A key is the [`hash`] of a symbol.
     pub shapes: WriteTable,
+    /// A key is the symbol itself.
     pub clocks: WriteTable,
 }
 
-pub static WRITE_TABLES: LazyLock<Box<WriteTables>> = LazyLock::new(|| {
-    let (mut tables, [shapes, clocks]) = (zeroed_box::<WriteTables>(), Model::both());
-    tables.shapes.fill(&shapes, &shape::FIELDS);
-    for Listing { symbol, next } in &mut tables.shapes.listings {
-        next.0 |= (u8::BITS * shape::kind(*symbol) as u32) << Contexts::KIND_SHIFT;
-    }
-    tables.clocks.fill(&clocks, &clocks::FIELDS);
-    tables
-});
-
 #[derive(Zeroable)]
 pub struct WriteTable {
-    /// By [`hash`], and by [`summary_hash`].
-    numbers: [u16; 2 << HASH_BITS],
-    /// By number. The commonest symbols have the lowest, so they share cache lines.
-    listings: [Listing; NUMBERS],
-    /// By context and number: see [`mod@word`].
-    words: [u32; CONTEXTS * CONTEXT_ROOM],
+    /// By key.
+    pub listings: Table,
+    /// By the symbol's number, and then by context. The commonest symbols have the lowest numbers, so they share a few pages.
+    pub words: Table,
 }
 
-/// Five spare cache lines keep the contexts' commonest words in different sets.
-const CONTEXT_ROOM: usize = NUMBERS + 80;
+/// Any 16 bits are a place in it, so a look-up needs no check.
+pub type Table = [u32; 1 << u16::BITS];
 
-#[derive(Zeroable)]
-struct Listing {
-    symbol: u32,
-    next: Contexts,
-}
+/// A head's key is this plus its [`Head::summary`]. Its symbol counts as zero, and its words are empty.
+pub const FIRST_HEAD_KEY: u32 = (1 << u16::BITS) - Head::SUMMARIES as u32;
 
-/// The next packet's context: a byte for each kind of shape. A shape needs only the first, and has its [`Kind`] in the last.
-#[derive(Clone, Copy, Default, Zeroable)]
-pub struct Contexts(u32);
+/// The parts of what is known of a symbol.
+pub mod listing {
+    use super::*;
 
-/// A kind of shape, as the place of its byte in the clocks' [`Contexts`].
-#[derive(Clone, Copy, Default)]
-pub struct Kind(u32);
-
-impl Contexts {
-    const KIND_SHIFT: u32 = 24;
-
-    #[inline(always)]
-    pub fn kind(self) -> Kind {
-        Kind(self.0 >> Contexts::KIND_SHIFT)
-    }
-}
-
-/// Stands in for the hash of a head's symbol, which counts as zero. Its words are empty.
-#[inline(always)]
-pub fn summary_hash(summary: usize) -> u32 {
-    (1 << HASH_BITS) + summary as u32
+    pub const NUMBER_SHIFT: u32 = u32::BITS - NUMBER_BITS;
+    /// Clocks have the next packet's context for each kind of shape, from the lowest bits up.
+    pub const CONTEXT_BITS: u32 = CONTEXTS.ilog2();
+    pub const CONTEXT: u32 = CONTEXTS as u32 - 1;
+    /// A shape has the next shape's context, and its own [`kind`](shape::kind).
+    pub const CONTEXT_SHIFT: u32 = NUMBER_SHIFT - CONTEXT_BITS;
+    pub const KIND_SHIFT: u32 = CONTEXT_SHIFT - shape::KINDS.ilog2();
+    pub const KIND: u32 = shape::KINDS as u32 - 1;
+    /// A shape also has these bits of its symbol, which tell it from all others with the same hash.
+    pub const TAG: u32 = (1 << KIND_SHIFT) - 1;
 }
 
 /// The parts of the number that tells how a symbol is written in a context.
 pub mod word {
     /// The length of all that precedes the raw bits.
-    pub const LEN: u32 = 0x1f;
-    /// The length with the raw bits, or else [`WIDE`] or [`NOT_LISTED`].
-    pub const TOTAL_SHIFT: u32 = 6;
-    pub const TOTAL: u32 = 0x3f;
-    pub const WIDE: u32 = TOTAL - 1;
-    pub const NOT_LISTED: u32 = TOTAL;
-    /// The bits that precede the raw bits.
-    pub const BITS_SHIFT: u32 = 12;
+    pub const LEN: u32 = 0x3f;
+    /// The end of that is the symbol itself.
+    pub const NOT_LISTED: u32 = 0x40;
+    /// The bits before the symbol or the raw bits.
+    pub const BITS_SHIFT: u32 = 8;
 }
 
+const _: () = {
+    // Symbols with the same tag differ by a multiple of its range, and their products by more than one hash's.
+    let (mut difference, one_hash) = (listing::TAG + 1, 1 << (u32::BITS - HASH_BITS));
+    while difference < 1 << numbers_bits(&shape::FIELDS, shape::FIELDS.len()) {
+        assert!(difference.wrapping_mul(HASH_FACTOR).cast_signed().unsigned_abs() >= one_hash);
+        difference += listing::TAG + 1;
+    }
+    let clocks_symbols = clocks::FIELDS[clocks::TIE].len() << numbers_bits(&clocks::FIELDS, clocks::TIE);
+    assert!(clocks_symbols as u32 <= FIRST_HEAD_KEY && 1 << HASH_BITS <= FIRST_HEAD_KEY);
+};
+
+pub static WRITE_TABLES: LazyLock<Box<WriteTables>> = LazyLock::new(|| {
+    use listing::*;
+    let (mut tables, [shapes, clocks]) = (zeroed_box::<WriteTables>(), Model::both());
+    tables.shapes.fill_words(&shapes, numbers_bits(&shape::FIELDS, shape::FIELDS.len()));
+    tables.shapes.fill_listings(&shapes, hash, |symbol, [context, ..]| {
+        u32::from(context) << CONTEXT_SHIFT | (shape::kind(symbol) as u32) << KIND_SHIFT | symbol & TAG
+    });
+    tables.clocks.fill_words(&clocks, numbers_bits(&clocks::FIELDS, clocks::FIELDS.len()));
+    tables.clocks.fill_listings(
+        &clocks,
+        |symbol| symbol as usize,
+        |_, contexts| contexts.iter().rfold(0, |later, &context| later << CONTEXT_BITS | u32::from(context)),
+    );
+    tables
+});
+
 impl WriteTable {
-    /// A symbol's [`mod@word`] in one of these `contexts`, and the contexts after it.
+    /// The listing of any symbol that is not listed.
     #[inline(always)]
-    pub fn look_up(&self, symbol: u32, hash: u32, contexts: Contexts, kind: Kind) -> (u32, Contexts) {
-        let mut number = usize::from(self.numbers[hash as usize % self.numbers.len()]) % NUMBERS;
-        if self.listings[number].symbol != symbol {
-            std::hint::cold_path();
-            number = UNLISTED;
-        }
-        let context = contexts.0.wrapping_shr(kind.0) as usize % CONTEXTS;
-        (self.words[context * CONTEXT_ROOM + number], self.listings[number].next)
+    pub fn unlisted(&self) -> u32 {
+        self.listings[FIRST_HEAD_KEY as usize - 1]
     }
 
-    fn fill<const N: usize>(&mut self, model: &Model, fields: &[Field; N]) {
+    /// `describe` is given a symbol and the contexts after it, and returns its listing without the number.
+    fn fill_listings(
+        &mut self,
+        model: &Model,
+        key: fn(u32) -> usize,
+        describe: fn(u32, [u8; shape::KINDS]) -> u32,
+    ) {
+        let listing = |number: usize, symbol: u32| {
+            (number as u32) << listing::NUMBER_SHIFT | describe(symbol, model.next[number])
+        };
+        let (symbols, heads) = self.listings.split_at_mut(FIRST_HEAD_KEY as usize);
+        symbols.fill(listing(UNLISTED, 0));
         for (number, &symbol) in model.symbols.iter().enumerate() {
-            (self.numbers[hash(symbol)], self.listings[number].symbol) = (number as u16, symbol);
+            symbols[key(symbol)] = listing(number, symbol);
         }
-        for number in FIRST_SUMMARY..NUMBERS {
-            self.numbers[summary_hash(number - FIRST_SUMMARY) as usize] = number as u16;
-        }
-        for (listing, &next) in self.listings.iter_mut().zip(&model.next) {
-            listing.next = Contexts(u32::from_le_bytes(next));
-        }
-        let raw_bits = Vec::from_iter(model.symbols.iter().map(|&symbol| raw_bits(fields, symbol)));
+        heads.iter_mut().zip(FIRST_SUMMARY..).for_each(|(head, number)| *head = listing(number, 0));
+    }
+
+    fn fill_words(&mut self, model: &Model, symbol_bits: u32) {
+        let words = self.words.as_chunks_mut::<CONTEXTS>().0;
         for (context, code) in model.codes.iter().enumerate() {
-            let mut set = |number: usize, bits: u32, len: u32| {
-                let total = match raw_bits.get(number) {
-                    None => word::NOT_LISTED,
-                    Some(WIDE_BITS..) => word::WIDE,
-                    Some(raw_bits) => len + raw_bits,
-                };
-                self.words[context * CONTEXT_ROOM + number] =
-                    bits << word::BITS_SHIFT | total << word::TOTAL_SHIFT | len;
-            };
             let escape = code.iter().find(|word| word.number == UNLISTED).expect("each code has that");
             for number in (0..model.symbols.len()).chain([UNLISTED]) {
-                set(number, escape.bits | (number as u32) << escape.len, escape.len + NUMBER_BITS);
+                let bits = escape.bits | (number as u32) << escape.len;
+                words[number][context] = bits << word::BITS_SHIFT | (escape.len + NUMBER_BITS);
             }
-            code.iter()
-                .filter(|word| word.number != UNLISTED)
-                .for_each(|word| set(word.number, word.bits, word.len));
+            words[UNLISTED][context] += word::NOT_LISTED + symbol_bits;
+            for own in code.iter().filter(|word| word.number != UNLISTED) {
+                words[own.number][context] = own.bits << word::BITS_SHIFT | own.len;
+            }
         }
     }
 }

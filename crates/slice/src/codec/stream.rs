@@ -1,0 +1,227 @@
+//! Writes one part of all a block's packets as a single stream of bits, from which each lane's share is then copied.
+//!
+//! Vectors work out where each packet's bits go. So the loop that stores them has no branch, whatever the lanes' lengths.
+
+use std::ops::Range;
+
+use bytemuck::Zeroable;
+use crosstap_packet::set_bits;
+use fearless_simd::prelude::*;
+use fearless_simd::{u8x64, u64x8};
+
+use super::bits::{BitWriter, WORD_BITS, low_bits};
+use super::block::{Block, Column, Part, SLOTS, load, store, symbol, vectors};
+use super::codes::WIDE_BITS;
+use super::fields::{Field, numbers_bits};
+use super::symbols::{classes, clocks, shape};
+use super::write_tables::word;
+
+/// So many bytes are copied at once. As many are spare at each end of a stream.
+const COPIED_BYTES: usize = 64;
+
+const _: () = {
+    let most_packet_bits = word::LEN as usize + shape::FIELDS.len() * u32::BITS as usize;
+    assert!(COPIED_BYTES + SLOTS * most_packet_bits / 8 < 1 << u16::BITS, "any block's stream fits");
+};
+
+#[derive(Zeroable)]
+#[repr(C, align(64))]
+pub struct Stream {
+    /// The bit at which each slot's packet begins. A head has no bits here.
+    starts: Column,
+    /// Sixteen bits address any of them, so a store needs no check.
+    bytes: [u8; (1 << u16::BITS) + 2 * COPIED_BYTES],
+}
+
+/// Working memory for writing a stream.
+#[derive(Zeroable)]
+#[repr(C, align(64))]
+pub struct Packer {
+    /// The two halves of each packet's bits, shifted to their place in its first byte.
+    halves: [[u32; 2]; SLOTS],
+    /// That byte, and how many bits further on the next packet's is.
+    first_bytes: Column,
+    advances: Column,
+    /// A bit for each slot whose symbol is wide or not listed. At first only its word is written, with a gap after it.
+    gaps: [u64; SLOTS.div_ceil(64)],
+}
+
+impl Packer {
+    /// Writes the slots before `end`, which have been looked up. So has that slot itself.
+    #[inline(always)]
+    pub fn pack_shapes<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut Stream) {
+        self.pack(simd, &block.shapes, end, out, |out, slot| fill_shape_gap(out, block, slot));
+    }
+
+    #[inline(always)]
+    pub fn pack_clocks<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut Stream) {
+        self.pack(simd, &block.clocks, end, out, |out, slot| fill_clocks_gap(out, block, slot));
+    }
+
+    #[inline(always)]
+    fn pack<S: Simd, const N: usize>(
+        &mut self,
+        simd: S,
+        part: &Part<N>,
+        end: usize,
+        out: &mut Stream,
+        fill_gap: impl Fn(&mut Stream, usize),
+    ) {
+        self.place(simd, part, end + 1, &mut out.starts);
+        self.store::<S>(end + 1, out);
+        self.gaps[end / 64] &= (1 << (end % 64)) - 1;
+        for (at, &gaps) in self.gaps[..=end / 64].iter().enumerate() {
+            set_bits(gaps).for_each(|bit| fill_gap(out, 64 * at + bit));
+        }
+    }
+
+    #[inline(always)]
+    fn place<S: Simd, const N: usize>(&mut self, simd: S, part: &Part<N>, end: usize, starts: &mut Column) {
+        let (zero, mut written) = (S::u32s::splat(simd, 0), S::u32s::splat(simd, 8 * COPIED_BYTES as u32));
+        self.gaps = [0; _];
+        for slot in vectors::<S>(end) {
+            let words = load(simd, &part.found, slot);
+            let (len, raw_bits) = (words & word::LEN, load(simd, &part.symbols, slot) >> symbol::WIDTH_SHIFT);
+            let is_gap = (raw_bits | words & word::NOT_LISTED).cast_signed().simd_gt(WIDE_BITS as i32 - 1);
+            self.gaps[slot / 64] |= is_gap.to_bitmask() << (slot % 64);
+
+            let sums = running_sums::<S>(len + raw_bits);
+            let start = written + sums - (len + raw_bits);
+            written += sums[S::u32s::LEN - 1];
+            store::<S>(starts, slot, start);
+            let bit = start & 7;
+            store::<S>(&mut self.first_bytes, slot, start >> 3);
+            store::<S>(&mut self.advances, slot, ((bit + len + raw_bits) & !7).min(WORD_BITS));
+
+            let raws = is_gap.select(zero, load(simd, &part.raws, slot));
+            let low = words >> word::BITS_SHIFT << bit | raws << (bit + len);
+            let (early, late) = low.interleave(raws >> (S::u32s::splat(simd, u32::BITS) - (bit + len)));
+            let halves = self.halves[slot..slot + S::u32s::LEN].as_flattened_mut();
+            early.store_slice(&mut halves[..S::u32s::LEN]);
+            late.store_slice(&mut halves[S::u32s::LEN..]);
+        }
+    }
+
+    #[inline(always)]
+    fn store<S: Simd>(&self, end: usize, out: &mut Stream) {
+        let mut word = 0;
+        for slot in vectors::<S>(end) {
+            for slot in (0..S::u32s::LEN).map(|at| slot + at) {
+                word |= u64::from(self.halves[slot][0]) | u64::from(self.halves[slot][1]) << u32::BITS;
+                out.bytes[usize::from(self.first_bytes[slot] as u16)..][..8]
+                    .copy_from_slice(&word.to_le_bytes());
+                word = word.wrapping_shr(self.advances[slot]);
+            }
+        }
+    }
+}
+
+/// Each element, plus all before it.
+#[inline(always)]
+fn running_sums<S: Simd>(mut sums: S::u32s) -> S::u32s {
+    const { assert!(S::u32s::LEN <= 16) };
+    sums += sums.shift_elements_right::<1>(0);
+    sums += sums.shift_elements_right::<2>(0);
+    sums += sums.shift_elements_right::<4>(0);
+    sums + sums.shift_elements_right::<8>(0)
+}
+
+impl Stream {
+    /// Appends the bits of these `slots`.
+    #[inline(always)]
+    pub fn copy<S: Simd>(&self, simd: S, slots: Range<usize>, out: &mut BitWriter) {
+        let (start, end) = (self.starts[slots.start], self.starts[slots.end]);
+        out.put_many(
+            (end - start) as usize,
+            #[inline(always)]
+            |offset| *self.bytes_at(simd, start.wrapping_add_signed(offset)),
+        );
+    }
+
+    /// Puts the bits of these `slots` into whole bytes, with the last byte first. Returns how many bytes they are.
+    #[inline(always)]
+    pub fn copy_backwards<S: Simd>(&self, simd: S, slots: Range<usize>, out: &mut [u8]) -> usize {
+        let (start, bits) = (self.starts[slots.start], self.starts[slots.end] - self.starts[slots.start]);
+        let (bytes, mut done) = (bits.div_ceil(8), 0);
+        loop {
+            let some = self.bytes_at(simd, start + 8 * (bytes - done) - 8 * COPIED_BYTES as u32);
+            some.reverse().store_slice(&mut out[done as usize..][..COPIED_BYTES]);
+            done += COPIED_BYTES as u32;
+            if done >= bytes {
+                break;
+            }
+        }
+        out[0] &= u8::MAX >> (8 * bytes - bits);
+        bytes as usize
+    }
+
+    #[inline(always)]
+    fn bytes_at<S: Simd>(&self, simd: S, bit: u32) -> u8x64<S> {
+        let bytes = &self.bytes[usize::from((bit / 8) as u16)..];
+        let own = little_endian(u8x64::from_slice(simd, &bytes[..COPIED_BYTES]).bitcast());
+        let next = little_endian(u8x64::from_slice(simd, &bytes[1..=COPIED_BYTES]).bitcast());
+        little_endian(own >> (bit % 8) | next << (8 - bit % 8)).bitcast()
+    }
+
+    /// Writes all of a packet for which a gap was left.
+    #[inline(always)]
+    fn fill_gap<const N: usize>(&mut self, part: &Part<N>, fields: &[Field; N], slot: usize, raws: Raws<N>) {
+        let after = self.starts[slot + 1] as usize / 8;
+        let later: [u8; 8] = *self.bytes[after..].first_chunk().expect("it has spare bytes");
+        let (word, mut out) =
+            (part.found[slot], BitWriter::resume(&mut self.bytes, self.starts[slot] as usize));
+        let symbol_bits = if word & word::NOT_LISTED == 0 { 0 } else { numbers_bits(fields, N) };
+        out.put((word >> word::BITS_SHIFT).into(), (word & word::LEN) - symbol_bits);
+        out.put(low_bits(part.symbols[slot].into(), symbol_bits).into(), symbol_bits);
+        unrolled!(for at in 0..N {
+            out.put(raws[at].0.into(), raws[at].1);
+        });
+        out.rejoin(later);
+    }
+}
+
+#[inline(always)]
+fn little_endian<S: Simd>(words: u64x8<S>) -> u64x8<S> {
+    if cfg!(target_endian = "big") { words.swap_bytes() } else { words }
+}
+
+/// Each field's raw bits and their width, for a symbol that is wide or not listed.
+type Raws<const N: usize> = [(u32, u32); N];
+
+#[inline(never)]
+fn fill_shape_gap(out: &mut Stream, block: &Block, slot: usize) {
+    let (own, last, unit) =
+        (block.packet(slot).shape, block.packet(slot - 1).shape, block.units[slot].max(1));
+    let mut origins: [u32; 8] = std::array::from_fn(|at| last[at] & shape::LASTING[at]);
+    origins[shape::END] = last[shape::END].wrapping_add(own[shape::LEN]);
+    let scale = |bytes: u32| (bytes as i32 / unit as i32) as u32;
+    let raws = raws(&shape::FIELDS, block.shapes.symbols[slot], [own, last, origins], scale);
+    out.fill_gap(&block.shapes, &shape::FIELDS, slot, raws);
+}
+
+#[inline(never)]
+fn fill_clocks_gap(out: &mut Stream, block: &Block, slot: usize) {
+    let (own, last) = (block.packet(slot).clocks, block.packet(slot - 1).clocks);
+    let ticks = ((own[clocks::TIME] - last[clocks::TIME]) * clocks::TICKS_PER_US.0) >> clocks::TICKS_PER_US.1;
+    let scale = |change: u32| change.wrapping_sub(ticks);
+    let raws = raws(&clocks::FIELDS, block.clocks.symbols[slot], [own, last, [0; _]], scale);
+    out.fill_gap(&block.clocks, &clocks::FIELDS, slot, raws);
+}
+
+/// Classes of changes count from `last`, and classes of values from `origins`.
+#[inline(always)]
+fn raws<const N: usize>(
+    fields: &[Field; N],
+    symbol: u32,
+    [own, last, origins]: [[u32; N]; 3],
+    scale: impl Fn(u32) -> u32,
+) -> Raws<N> {
+    let (classes, mut raws) = (classes(fields, symbol), [(0, 0); N]);
+    unrolled!(for at in 0..N {
+        let (class, width) = (classes[at], classes[at].width.into());
+        let number = own[at].wrapping_sub(if class.is_change { last[at] } else { origins[at] });
+        let number = if class.is_scaled { scale(number) } else { number };
+        raws[at] = (low_bits(number.wrapping_sub(class.base as u32).into(), width), width);
+    });
+    raws
+}
