@@ -17,7 +17,7 @@ pub struct Parsed {
 }
 
 /// One direction of a connection.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C)]
 pub struct Flow {
     /// The bytes of the source and the destination, as they end an IP header. Zeros precede those of IPv4.

@@ -33,7 +33,7 @@ struct Queue {
 impl SealingThreads {
     pub fn start(mut tasks: Vec<Task>, threads: usize) -> SealingThreads {
         // The largest goes first, so that the others are sealed beside an elephant's shard, and not before it.
-        tasks.sort_by_key(|task| task.log.chunks.len());
+        tasks.sort_by_key(|task| task.log.rows.chunks().len());
         let ((sender, sealed), missing) = (mpsc::channel(), tasks.len());
         let queue = Queue { tasks: Arc::new(Mutex::new(tasks)), sealed: sender };
         for queue in vec![queue.clone(); threads] {

@@ -4,7 +4,7 @@ use crosstap_packet::{KeyWords, prefetch};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::Sorted;
-use super::log::Opening;
+use super::log::{Chunks, Opening};
 use crate::RunIndex;
 
 #[derive(Default)]
@@ -18,25 +18,28 @@ pub struct Joined {
 
 impl Joined {
     /// Takes these openings, in place of those that it had.
-    pub fn join(&mut self, level: Level, openings: &[Opening]) {
+    pub fn join(&mut self, level: Level, openings: &Chunks<Opening>) {
         dispatch!(level, simd => self.join_with(simd, openings));
     }
 
     #[inline(always)]
-    fn join_with<S: Simd>(&mut self, simd: S, openings: &[Opening]) {
-        const AHEAD: usize = 32;
+    fn join_with<S: Simd>(&mut self, simd: S, openings: &Chunks<Opening>) {
         let Joined { index, keys, lanes } = self;
         keys.clear();
         lanes.resize(openings.len(), 0);
         index.reset(openings.len());
-        for (opening @ Opening { key, key_hash, sender }, lane) in openings.iter().zip(lanes) {
-            prefetch(std::ptr::from_ref(opening).wrapping_add(AHEAD));
-            let (hash, new) = (RunIndex::usable(*key_hash), keys.len() as u32);
-            let run = index.find_or_add_with(simd, hash, new, |run| keys[run as usize].matches(key));
-            if run == new {
-                keys.extend_from_slice(std::slice::from_ref(key));
+        let mut lanes = &mut lanes[..];
+        for (chunk, next) in openings.with_next() {
+            let lanes = lanes.split_off_mut(..chunk.len()).expect("there is one for each opening");
+            for (at, (Opening { key, key_hash, sender }, lane)) in chunk.iter().zip(lanes).enumerate() {
+                prefetch(next.wrapping_add(at));
+                let (hash, new) = (RunIndex::usable(*key_hash), keys.len() as u32);
+                let run = index.find_or_add_with(simd, hash, new, |run| keys[run as usize].matches(key));
+                if run == new {
+                    keys.extend_from_slice(std::slice::from_ref(key));
+                }
+                *lane = Sorted::LANES as u32 * run + *sender as u32;
             }
-            *lane = Sorted::LANES as u32 * run + *sender as u32;
         }
     }
 }

@@ -5,11 +5,11 @@ use crosstap_packet::{Extra, KeyWords, Row, Side};
 #[derive(Default)]
 pub struct Log {
     /// The rows in time order. The [`Row::NUMBER`] of each is its opening's.
-    pub chunks: Vec<Vec<Row>>,
+    pub rows: Chunks<Row>,
     /// In the order of their first rows. A direction may have any number of them.
-    pub openings: Vec<Opening>,
+    pub openings: Chunks<Opening>,
     /// In the order of their rows.
-    pub extras: Vec<Extra>,
+    pub extras: Chunks<Extra>,
 }
 
 /// Names the direction of some rows.
@@ -24,11 +24,50 @@ pub struct Opening {
 impl Log {
     /// From its first row to its last.
     pub fn span_us(&self) -> usize {
-        let mut times = self.chunks.iter().flatten().map(Row::time);
+        let mut times = self.rows.chunks().flatten().map(Row::time);
         times.next().zip(times.next_back()).map_or(0, |(first, last)| last.saturating_sub(first) as usize)
     }
 
     pub fn packets(&self) -> usize {
-        self.chunks.iter().map(Vec::len).sum()
+        self.rows.len()
+    }
+}
+
+/// A list in chunks, none of which is empty.
+pub struct Chunks<T>(Vec<Vec<T>>);
+
+impl<T> Default for Chunks<T> {
+    fn default() -> Chunks<T> {
+        Chunks(Vec::new())
+    }
+}
+
+impl<T> Chunks<T> {
+    pub fn push(&mut self, chunk: Vec<T>) {
+        self.0.extend(Some(chunk).filter(|chunk| !chunk.is_empty()));
+    }
+
+    #[inline(always)]
+    pub fn chunks(&self) -> std::slice::Iter<'_, Vec<T>> {
+        self.0.iter()
+    }
+
+    /// Each chunk with the address of the next, which has left the cache since it was written.
+    #[inline(always)]
+    pub fn with_next(&self) -> impl Iterator<Item = (&[T], *const T)> {
+        let mut later = self.chunks().skip(1);
+        self.chunks().map(move |chunk| (&chunk[..], later.next().unwrap_or(chunk).as_ptr()))
+    }
+
+    pub fn into_chunks(self) -> impl Iterator<Item = Vec<T>> {
+        self.0.into_iter()
+    }
+
+    pub fn len(&self) -> usize {
+        self.chunks().map(Vec::len).sum()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 }

@@ -7,7 +7,7 @@ mod sort;
 mod sorted;
 mod store;
 
-pub use log::{Log, Opening};
+pub use log::{Chunks, Log, Opening};
 pub use runs::SortedRuns;
 pub use sort::Sorter;
 pub use sorted::Sorted;

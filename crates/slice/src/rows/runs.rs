@@ -50,16 +50,14 @@ impl SortedRuns {
     fn fill(&mut self, log: &Log, origin_us: u64) {
         self.most_items = self.most_items.max(log.packets());
         self.store.rows.resize(self.store.rows.len().max(self.most_items), Row::default());
-        self.store.extras.clone_from(&log.extras);
+        self.store.extras.clear();
+        log.extras.chunks().for_each(|chunk| self.store.extras.extend_from_slice(chunk));
         self.store.origin_us = origin_us;
         self.starts.clear();
         self.starts.resize(self.joined.keys.len() + 1, 0);
         let (lanes, ends, items) = (&self.joined.lanes[..], &mut self.starts[1..], &mut self.store.rows[..]);
         let lane = |row: &Row| lanes[row.0[Row::NUMBER] as usize] as usize;
-        let mut later = log.chunks.iter().skip(1);
-        for chunk in &log.chunks {
-            // The log has left the cache since it was written.
-            let next = later.next().unwrap_or(chunk).as_ptr();
+        for (chunk, next) in log.rows.with_next() {
             for (at, row) in chunk.iter().enumerate() {
                 prefetch(next.wrapping_add(at));
                 ends[lane(row) / Sorted::LANES] += 1;
@@ -67,7 +65,7 @@ impl SortedRuns {
         }
         ends.iter_mut().fold(0, |start, end| start + std::mem::replace(end, start));
         let mut extras = 0;
-        for chunk in &log.chunks {
+        for chunk in log.rows.chunks() {
             for row in chunk {
                 let (end, sender) =
                     (&mut ends[lane(row) / Sorted::LANES], [Side::Low, Side::High][lane(row) % 2]);

@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use crosstap_packet::{Extra, Packet, Row, prefetch};
+use crosstap_packet::{Extra, Packet, Row, prefetch, prefetch_bytes};
 use fearless_simd::{Level, dispatch};
 use foldhash::fast::RandomState;
 
@@ -58,19 +58,23 @@ impl Sorter {
     pub fn sort_packets(&mut self, packets: &[Packet], step_start_us: u64) -> Sorted<'_> {
         let (mut packets, hasher) = (Vec::from_iter(packets), RandomState::default());
         packets.sort_by_key(|packet| packet.segment.time_us);
-        let mut log = Log { chunks: vec![Vec::new()], ..Log::default() };
+        let (mut rows, mut openings, mut extras) = (Vec::new(), Vec::new(), Vec::new());
         for (Packet { key, segment }, opening) in packets.into_iter().zip(0..) {
             let (time, words) = (segment.time_us.wrapping_sub(step_start_us) as u32, key.words());
             let (mut row, extra) = Row::new(segment, time, words.v6().is_some());
             row.0[Row::NUMBER] = opening;
-            log.chunks[0].push(row);
-            log.extras.extend(row.has(Row::EXTRA).then_some(extra));
-            log.openings.push(Opening {
+            rows.push(row);
+            extras.extend(row.has(Row::EXTRA).then_some(extra));
+            openings.push(Opening {
                 key: words,
                 key_hash: hasher.hash_one(key) as u32,
                 sender: segment.sender,
             });
         }
+        let mut log = Log::default();
+        log.rows.push(rows);
+        log.openings.push(openings);
+        log.extras.push(extras);
         self.sort(Level::new(), &log)
     }
 
@@ -102,7 +106,7 @@ impl Sorter {
         self.places.resize(self.joined.keys.len(), [0; _]);
         let (places, firsts, mut lanes) =
             (self.places.as_flattened_mut(), &self.joined.lanes[..], &mut self.lanes[..]);
-        let pieces = log.chunks.iter().flat_map(|chunk| chunk.chunks(AHEAD_ROWS));
+        let pieces = log.rows.chunks().flat_map(|chunk| chunk.chunks(AHEAD_ROWS));
         let mut later = pieces.clone().skip(1);
         for piece in pieces {
             let next = later.next().unwrap_or(piece).as_ptr();
@@ -122,10 +126,13 @@ impl Sorter {
         self.latest.clear();
         self.latest.resize(self.places.len(), Seen::NEVER);
         self.extras.clear();
-        self.extras.extend(log.extras.iter().map(|&extra| (extra, 0)));
+        for (chunk, next) in log.extras.with_next() {
+            prefetch_bytes(next.cast(), size_of_val(chunk));
+            self.extras.extend(chunk.iter().map(|&extra| (extra, 0)));
+        }
         let (places, mut lanes, rows) = (self.places.as_flattened_mut(), &self.lanes[..], &mut self.rows[..]);
         let (mut extras, mut last) = (0, Seen::NEVER);
-        for chunk in &log.chunks {
+        for chunk in log.rows.chunks() {
             let lanes = lanes.split_off(..chunk.len()).expect("there is one for each row");
             for (row, &lane) in chunk.iter().zip(lanes) {
                 let (mut seen, has_extra) = (Seen { time: row.time(), lane, tie: 0 }, row.has(Row::EXTRA));

@@ -18,7 +18,8 @@ impl ClosedStep {
     /// Takes the step of the `open` logs, and leaves them ready for the next.
     pub(super) fn take(&mut self, open: &mut Logs, origin_us: u64) {
         assert!(self.shards.is_empty(), "the last step is sealed first");
-        open.close(&mut self.logs);
+        self.logs.clear();
+        self.logs.extend(open.close());
         (self.origin_us, self.shards) = (origin_us, 0..self.logs.len() as u16);
     }
 
@@ -39,11 +40,11 @@ impl ClosedStep {
     pub(super) fn take_logs(&mut self) -> Vec<(u16, Log)> {
         let logs =
             self.shards.by_ref().map(|shard| (shard, std::mem::take(&mut self.logs[usize::from(shard)])));
-        logs.filter(|(_, log)| !log.chunks.is_empty()).collect()
+        logs.filter(|(_, log)| !log.rows.is_empty()).collect()
     }
 
     /// Gives the `open` logs the memory that a sealed shard no longer needs.
     pub(super) fn release(&mut self, shard: u16, open: &mut Logs) {
-        open.reuse(shard, &mut self.logs[usize::from(shard)]);
+        open.reuse(std::mem::take(&mut self.logs[usize::from(shard)]));
     }
 }

@@ -5,13 +5,14 @@
 
 use crosstap_packet::{Flags, Flow, FlowKey, Parsed, Side, prefetch_far};
 use fearless_simd::prelude::*;
-use fearless_simd::u32x8;
+use fearless_simd::{u8x64, u32x8};
 
 use super::group::{Each, GROUP_PACKETS, Group, Route, places};
 use super::logs::Logs;
 use crate::Sharding;
 use crate::activity::Activity;
 use crate::rows::Opening;
+use crate::unrolled::for_each_place;
 
 /// Between these bounds the cache grows to keep a line for each of a step's misses. The most take 16 MiB: packets come in
 /// bursts, so more lines save less in misses than they cost in waiting for memory.
@@ -48,9 +49,17 @@ impl Line {
 
     #[inline(always)]
     fn holds<S: Simd>(&self, simd: S, flow: &Flow) -> bool {
-        let own = u32x8::load_array_ref(simd, &self.flow.addresses);
-        let unequal = own.simd_ne(u32x8::load_array_ref(simd, &flow.addresses)).to_bitmask();
-        unequal | (self.flow.ports ^ flow.ports) == 0
+        self.likeness(simd, flow) == u8::MAX
+    }
+
+    /// All ones if it holds the flow.
+    #[inline(always)]
+    fn likeness<S: Simd>(&self, simd: S, flow: &Flow) -> u8 {
+        let (own, other): (&[u32; 10], &[u32; 10]) =
+            (bytemuck::cast_ref(&self.flow), bytemuck::cast_ref(flow));
+        let first = u32x8::from_slice(simd, &own[..8]).simd_eq(u32x8::from_slice(simd, &other[..8]));
+        let last = u32x8::from_slice(simd, &own[2..]).simd_eq(u32x8::from_slice(simd, &other[2..]));
+        (first & last).to_bitmask() as u8
     }
 }
 
@@ -115,15 +124,19 @@ impl Directions {
     #[inline(always)]
     pub fn hash(&self, group: &mut Group) {
         let (lines, last) = (self.lines.as_ptr(), self.lines.len() - 1);
-        for at in group.places() {
-            group.hashes[at] = hash(&group.packets[at]);
-            prefetch_far(lines.wrapping_add(group.hashes[at] as usize & last));
-        }
+        for_each_place(
+            group.len,
+            #[inline(always)]
+            |at| {
+                group.hashes[at] = hash(&group.packets[at]);
+                prefetch_far(lines.wrapping_add(group.hashes[at] as usize & last));
+            },
+        );
     }
 
-    /// Sets the routes of a group that has been hashed, and logs the openings that this takes.
+    /// Sets the routes of a group that has been hashed, and logs the openings that this takes. Its packets `v6` are IPv6.
     #[inline(always)]
-    pub fn find<S: Simd>(&mut self, simd: S, group: &mut Group, logs: &mut Logs) {
+    pub fn find<S: Simd>(&mut self, simd: S, group: &mut Group, v6: u64, logs: &mut Logs) {
         let missed = self.look_up(simd, group);
         if missed == 0 {
             return;
@@ -131,13 +144,10 @@ impl Directions {
         let cached = missed & with_hashes(simd, group);
         let entered = self.enter(simd, group, cached);
         let followers = cached & !entered;
-        self.open(simd, group, missed & !followers, logs);
-        let last = self.lines.len() - 1;
-        for at in places(entered) {
-            // Field by field, as they were just written. One wide load would wait for all stores to the logs.
-            let (kept, route) = (&mut self.lines[group.hashes[at] as usize & last].route, &group.routes[at]);
-            (kept.opening, kept.shard, kept.connection) = (route.opening, route.shard, route.connection);
-        }
+        // Each IP version has loops of its own, since no predictor can guess the version.
+        self.assign_shards(simd, group, missed & !followers & !v6, false);
+        self.assign_shards(simd, group, missed & !followers & v6, true);
+        self.open(group, missed & !followers, logs);
         for at in places(followers) {
             let Route { opening, shard, connection } =
                 group.routes[group.routes[at].opening as usize % GROUP_PACKETS];
@@ -152,14 +162,18 @@ impl Directions {
     /// Returns the packets that it has not found. It has no branch, so its loads overlap.
     #[inline(always)]
     fn look_up<S: Simd>(&self, simd: S, group: &mut Group) -> u64 {
-        let (last, mut missed) = (self.lines.len() - 1, 0);
+        let (last, mut likenesses) = (self.lines.len() - 1, [u8::MAX; GROUP_PACKETS]);
         let lines = &self.lines[..=last];
-        for at in group.places().rev() {
-            let line = &lines[group.hashes[at] as usize & last];
-            group.routes[at] = line.route;
-            missed = 2 * missed + u64::from(!line.holds(simd, &group.packets[at].flow));
-        }
-        missed
+        for_each_place(
+            group.len,
+            #[inline(always)]
+            |at| {
+                let line = &lines[group.hashes[at] as usize & last];
+                group.routes[at] = line.route;
+                likenesses[at] = line.likeness(simd, &group.packets[at].flow);
+            },
+        );
+        u8x64::load_array_ref(simd, std::hint::black_box(&likenesses)).simd_ne(u8::MAX).to_bitmask()
     }
 
     /// Gives lines to the `missed` packets. Returns those that are the first of their direction. The
@@ -181,14 +195,21 @@ impl Directions {
         new
     }
 
-    /// Each IP version has loops of its own, since no predictor can guess the version.
+    /// Logs the openings of these `packets`, and lets their lines have their routes.
     #[inline(always)]
-    fn open<S: Simd>(&mut self, simd: S, group: &mut Group, packets: u64, logs: &mut Logs) {
-        let v6 = places(packets).fold(0, |v6, at| v6 | u64::from(group.packets[at].flow.is_v6()) << at);
-        self.assign_shards(simd, group, packets & !v6, false);
-        self.assign_shards(simd, group, v6, true);
+    fn open(&mut self, group: &mut Group, packets: u64, logs: &mut Logs) {
+        let (last, mut nowhere) = (self.lines.len() - 1, Route::default());
+        let lines = &mut self.lines[..=last];
         for at in places(packets) {
-            group.routes[at].opening = logs.open(group.routes[at].shard, &self.openings[at]);
+            let (Route { shard, connection, .. }, hash) = (group.routes[at], group.hashes[at]);
+            let opening = logs.open(shard, &self.openings[at]);
+            let kept = std::hint::select_unpredictable(
+                hash == 0,
+                &mut nowhere,
+                &mut lines[hash as usize & last].route,
+            );
+            (*kept, group.routes[at]) =
+                (Route { opening, shard, connection }, Route { opening, shard, connection });
         }
     }
 

@@ -1,0 +1,90 @@
+//! One growing list for each shard, and the memory that is kept for them.
+//!
+//! A list lies in chunks, which a sealed shard gives back to a pool. So a tap holds little more than one step, however
+//! its traffic moves between the shards, and no item is moved to make room.
+
+use crosstap_packet::{CACHE_LINE_BYTES, prefetch_far};
+
+use crate::rows::Chunks;
+
+/// While the pool is empty, a shard's chunks grow by this factor, and take three steps to their full length. A quiet
+/// tap has many shards too.
+const GROWTH: usize = 4;
+/// How far beyond the last item memory is fetched. With many shards, anything further would leave the cache unused.
+const AHEAD_BYTES: usize = 96;
+
+/// A full chunk has `CHUNK` items.
+pub struct Lists<T, const CHUNK: usize> {
+    /// Each shard's last chunk. Every item needs one, so they lie close together.
+    tails: Vec<Vec<T>>,
+    stock: Stock<T, CHUNK>,
+}
+
+struct Stock<T, const CHUNK: usize> {
+    /// Each shard's other chunks.
+    full: Vec<Chunks<T>>,
+    pool: Vec<Vec<T>>,
+}
+
+impl<T: Copy, const CHUNK: usize> Lists<T, CHUNK> {
+    pub fn new(shards: usize) -> Self {
+        let full = Vec::from_iter((0..shards).map(|_| Chunks::default()));
+        Lists { tails: vec![Vec::new(); shards], stock: Stock { full, pool: Vec::new() } }
+    }
+
+    #[inline(always)]
+    pub fn appender(&mut self) -> Appender<'_, T, CHUNK> {
+        Appender { tails: &mut self.tails, stock: &mut self.stock }
+    }
+
+    /// Ends the step, and takes out each shard's list.
+    pub fn close(&mut self) -> impl Iterator<Item = Chunks<T>> {
+        // The step has not needed these.
+        self.stock.pool.truncate(self.stock.pool.len() / 2);
+        self.stock.full.iter_mut().zip(&mut self.tails).map(|(full, tail)| {
+            full.push(std::mem::take(tail));
+            std::mem::take(full)
+        })
+    }
+
+    /// Keeps the memory of a list that has been sealed.
+    pub fn reuse(&mut self, list: Chunks<T>) {
+        for mut chunk in list.into_chunks().filter(|chunk| chunk.capacity() == CHUNK) {
+            chunk.clear();
+            self.stock.pool.push(chunk);
+        }
+    }
+}
+
+/// Lets a loop keep the tails' address in a register.
+pub struct Appender<'a, T, const CHUNK: usize> {
+    tails: &'a mut [Vec<T>],
+    stock: &'a mut Stock<T, CHUNK>,
+}
+
+impl<T: Copy, const CHUNK: usize> Appender<'_, T, CHUNK> {
+    #[inline(always)]
+    pub fn append(&mut self, shard: u16, item: &T) -> &mut T {
+        let tail = &mut self.tails[usize::from(shard)];
+        while tail.len() == tail.capacity() {
+            self.stock.replace(shard, tail);
+        }
+        let item = tail.push_mut(*item);
+        prefetch_far(std::ptr::from_ref(item).wrapping_byte_add(AHEAD_BYTES));
+        item
+    }
+}
+
+impl<T, const CHUNK: usize> Stock<T, CHUNK> {
+    /// Takes a shard's `tail`, which is full, and gives it an empty one.
+    #[cold]
+    #[inline(never)]
+    fn replace(&mut self, shard: u16, tail: &mut Vec<T>) {
+        let len = (GROWTH * tail.len()).clamp(CHUNK / GROWTH.pow(3), CHUNK);
+        let next = self.pool.pop().unwrap_or_else(|| Vec::with_capacity(len));
+        (0..AHEAD_BYTES)
+            .step_by(CACHE_LINE_BYTES)
+            .for_each(|bytes| prefetch_far(next.as_ptr().wrapping_byte_add(bytes)));
+        self.full[usize::from(shard)].push(std::mem::replace(tail, next));
+    }
+}
