@@ -19,10 +19,10 @@ const BLOCK_BYTES: u64 = size_of::<Block>() as u64;
 const SALT: Block =
     [0x47b6_137b, 0x4497_4d91, 0x8824_ad5b, 0xa2b7_289d, 0x7054_95c7, 0x2df1_424b, 0x9efc_4947, 0x5c6b_fb31];
 /// Other readers want a power of two of blocks, so a row gets up to twice this. A filter of distinct addresses then
-/// wrongly admits between 0.1% and 3% of the others.
-const LEAST_BITS_PER_ROW: usize = 8;
+/// wrongly admits between 0.3% and 6% of the others.
+const LEAST_BITS_PER_ROW: usize = 7;
 /// Where addresses repeat, the filter is halved for as long as it wrongly admits less than this share.
-const FALSE_ADMISSIONS: f64 = 0.01;
+const FALSE_ADMISSIONS: f64 = 0.02;
 /// So many texts stay in the first-level cache.
 const TEXTS_AT_ONCE: usize = 512;
 

@@ -199,6 +199,7 @@ pub trait Row {
 }
 
 /// The inverse of [`visit`].
+#[inline(always)]
 pub fn assemble(row: &mut impl Row) -> Record {
     Record {
         client: SocketAddr::new(row.address(), required(row)),
@@ -230,6 +231,7 @@ pub fn assemble(row: &mut impl Row) -> Record {
     }
 }
 
+#[inline(always)]
 fn assemble_direction(row: &mut impl Row) -> Direction {
     Direction {
         sightings: required(row),
@@ -257,20 +259,24 @@ fn assemble_direction(row: &mut impl Row) -> Direction {
     }
 }
 
+#[inline(always)]
 fn optional<T: TryFrom<i64>>(row: &mut impl Row) -> Option<T> {
     row.scalar()?.try_into().ok()
 }
 
+#[inline(always)]
 fn required<T: TryFrom<i64> + Default>(row: &mut impl Row) -> T {
     optional(row).unwrap_or_default()
 }
 
+#[inline(always)]
 fn tap_set(row: &mut impl Row) -> Taps {
     let mut taps = row.list();
     taps.sort_unstable();
     taps
 }
 
+#[inline(always)]
 fn tap_pair(row: &mut impl Row) -> Option<(TapId, TapId)> {
     match row.list()[..] {
         [first, second] => Some((first, second)),

@@ -229,6 +229,7 @@ impl RecordFilter {
 
     fn search(&self, file: &RecordFile, candidate: &Candidate) -> Result<Found, FormatError> {
         let mut found = Found { is_version_1: file.footer().is_version_1(), ..Found::default() };
+        found.records.reserve_exact(file.certain_rows(candidate));
         file.search(candidate, &mut found.labels, |record, labels| {
             if self.passes(&record, labels) {
                 found.records.push(record);

@@ -1,6 +1,6 @@
 //! What a look-up asks of single columns, so that rows can be passed over before they are decoded whole.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use ipnet::IpNet;
@@ -9,7 +9,7 @@ use parquet::file::statistics::Statistics;
 
 use super::column::ColumnReader;
 use super::page::Cells;
-use crate::address_text::MAPPED_PREFIX;
+use crate::address_text::{MAPPED_PREFIX, parse_address};
 use crate::columns::{COLUMNS, Kind};
 use crate::{AddressText, FormatError, Labels};
 
@@ -130,15 +130,5 @@ fn common_start(prefix: &IpNet) -> String {
             let groups = address.segments().into_iter().take((bits / 16).min(7));
             groups.take_while(|&group| group != 0).map(|group| format!("{group:x}:")).collect()
         }
-    }
-}
-
-pub(super) fn parse_address(text: &[u8]) -> Option<IpAddr> {
-    let is_v4 = text.iter().take("255.".len()).any(|&byte| byte == b'.');
-    let text = str::from_utf8(text).ok()?;
-    if is_v4 {
-        text.parse::<Ipv4Addr>().map(IpAddr::V4).ok()
-    } else {
-        text.parse::<Ipv6Addr>().map(IpAddr::V6).ok()
     }
 }

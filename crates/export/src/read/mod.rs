@@ -18,8 +18,10 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use self::column::{ColumnReader, bad_value};
 pub use self::condition::{CellTest, Condition};
 pub use self::fetch::FileBytes;
+use crate::address_text::parse_address;
+use crate::columns::{self, COLUMN_COUNT, COLUMNS, Kind};
 use crate::footer::{Footer, Sectors};
-use crate::{FormatError, Labels, bloom, columns};
+use crate::{FormatError, Labels, bloom};
 
 /// Far above the rows of any row group.
 const MAX_ROWS: usize = 1 << 19;
@@ -91,6 +93,11 @@ impl RecordFile {
         }
         candidates.retain(Candidate::can_pass);
         Ok(candidates)
+    }
+
+    /// How many records [`RecordFile::search`] will give at the least.
+    pub fn certain_rows(&self, candidate: &Candidate) -> usize {
+        if candidate.conditions.is_empty() { self.rows(candidate.row_group).unwrap_or(0) } else { 0 }
     }
 
     /// Calls `each` with the candidate's records that meet the conditions, in the file's order.
@@ -182,12 +189,25 @@ impl RecordFile {
         let mut readers = self.column_readers(row_group, &columns, rows, labels)?;
         // Before this row, no column needs another page.
         let mut decoded_end = 0;
+        // A row's scalars, by column. Most pages are constant, so only a few change from row to row.
+        let (mut scalars, mut varying) = ([None; COLUMN_COUNT], Vec::new());
+        let is_scalar = |&column: &usize| !matches!(COLUMNS[column].kind, Kind::Address | Kind::List(_));
         for &row in rows {
             if row >= decoded_end {
                 let mut pages = readers.iter_mut().map(|reader| reader.seek(row));
                 decoded_end = pages.try_fold(usize::MAX, |end, page| page.map(|rows| rows.end.min(end)))?;
+                varying.clear();
+                for column in columns.iter().copied().filter(is_scalar) {
+                    let (cells, row) = readers[column].at(row);
+                    scalars[column] = cells.scalar(row);
+                    varying.extend((!cells.is_constant()).then_some(column));
+                }
             }
-            let mut cells = RowCells { readers: readers.iter(), row, is_sound: true };
+            for &column in &varying {
+                let (cells, row) = readers[column].at(row);
+                scalars[column] = cells.scalar(row);
+            }
+            let mut cells = RowCells { readers: &readers, scalars: &scalars, row, column: 0, is_sound: true };
             let record = columns::assemble(&mut cells);
             if !cells.is_sound {
                 return Err(bad_value());
@@ -214,8 +234,11 @@ impl Candidate {
 }
 
 struct RowCells<'a> {
-    readers: std::slice::Iter<'a, ColumnReader>,
+    readers: &'a [ColumnReader],
+    scalars: &'a [Option<i64>; COLUMN_COUNT],
     row: usize,
+    /// That of the next cell.
+    column: usize,
     /// False once a text was no address.
     is_sound: bool,
 }
@@ -223,26 +246,29 @@ struct RowCells<'a> {
 impl columns::Row for RowCells<'_> {
     #[inline(always)]
     fn address(&mut self) -> IpAddr {
-        let (cells, row) = self.readers.next().expect(IN_EVERY_VERSION).at(self.row);
-        let address = condition::parse_address(cells.address_text(row));
+        let (cells, row) = self.readers[self.column].at(self.row);
+        self.column += 1;
+        let address = parse_address(cells.address_text(row));
         self.is_sound &= address.is_some();
         address.unwrap_or(IpAddr::from([0; 4]))
     }
 
     #[inline(always)]
     fn scalar(&mut self) -> Option<i64> {
-        let (cells, row) = self.readers.next()?.at(self.row);
-        cells.scalar(row)
+        self.column += 1;
+        self.scalars[self.column - 1]
     }
 
     #[inline(always)]
     fn list(&mut self) -> Taps {
-        let (cells, row) = self.readers.next().expect(IN_EVERY_VERSION).at(self.row);
+        let (cells, row) = self.readers[self.column].at(self.row);
+        self.column += 1;
         match cells.list(row) {
             [] => Taps::new(),
+            // Short lists are spared a call to copy them.
+            &[a] => Taps::from_buf_and_len([a, 0, 0, 0, 0, 0, 0, 0], 1),
+            &[a, b] => Taps::from_buf_and_len([a, b, 0, 0, 0, 0, 0, 0], 2),
             words => Taps::from_slice(words),
         }
     }
 }
-
-const IN_EVERY_VERSION: &str = "every version has the columns of addresses and lists";

@@ -77,7 +77,9 @@ fn every_shape_of_address_reads_as_the_standard_library_writes_it() {
         let rows = reader.get_row_iter(None).unwrap();
         let texts = rows.map(|row| row.unwrap().get_string(0).unwrap().clone());
         assert!(texts.eq(addresses[..count].iter().map(IpAddr::to_string)));
-        decode_records(file.bytes, &mut labels(3), drop).unwrap();
+        let mut read = Vec::new();
+        decode_records(file.bytes, &mut labels(3), |record| read.push(record.client.ip())).unwrap();
+        assert!(read == addresses[..count]);
     }
 }
 

@@ -67,12 +67,10 @@ impl<'a> Line<'a> {
     #[inline(always)]
     pub fn plain_name(&mut self, prefix: &str, name: &str) {
         if self.format == Format::Jsonl {
-            let (start, parts) = (self.text.len(), ["\"", prefix, name, "\":"]);
-            self.text.resize(start + prefix.len() + name.len() + "\"\":".len(), 0);
-            let mut room = &mut self.text[start..];
-            for part in parts {
-                room.write_all(part.as_bytes()).expect(IN_MEMORY);
-            }
+            self.text.push(b'"');
+            self.text.extend_from_slice(prefix.as_bytes());
+            self.text.extend_from_slice(name.as_bytes());
+            self.text.extend_from_slice(b"\":");
         }
     }
 
@@ -152,7 +150,10 @@ impl<'a> Line<'a> {
 
     #[inline(always)]
     pub fn address(&mut self, address: IpAddr) {
-        self.plain_text(AddressText::of(address).as_bytes());
+        self.quote();
+        AddressText::of(address).append_to(self.text);
+        self.quote();
+        self.end_cell(false);
     }
 
     /// Text of crosstap's own, which is not empty and needs no escaping.

@@ -34,11 +34,24 @@ struct Column {
 
 /// The cells of some rows, end to end.
 struct Rows<'a> {
-    text: &'a str,
+    text: &'a [u8],
     /// If so, a cell has as many characters as bytes.
     is_ascii: bool,
     ends: &'a [CellEnd],
     columns: usize,
+}
+
+struct Cell<'a> {
+    /// Its text, and whatever follows that.
+    onward: &'a [u8],
+    bytes: usize,
+    characters: usize,
+}
+
+impl Cell<'_> {
+    fn of(text: &[u8]) -> Cell<'_> {
+        Cell { onward: text, bytes: text.len(), characters: String::from_utf8_lossy(text).chars().count() }
+    }
 }
 
 impl Rows<'_> {
@@ -46,13 +59,12 @@ impl Rows<'_> {
         0..self.ends.len() / self.columns
     }
 
-    /// With its number of characters.
     #[inline]
-    fn cell(&self, row: usize, column: usize) -> (&str, usize) {
+    fn cell(&self, row: usize, column: usize) -> Cell<'_> {
         let index = row * self.columns + column;
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before].at);
-        let cell = &self.text[start..self.ends[index].at];
-        (cell, if self.is_ascii { cell.len() } else { cell.chars().count() })
+        let (onward, bytes) = (&self.text[start..], self.ends[index].at - start);
+        if self.is_ascii { Cell { onward, bytes, characters: bytes } } else { Cell::of(&onward[..bytes]) }
     }
 
     fn has_numbers(&self, column: usize) -> bool {
@@ -69,7 +81,6 @@ impl TablePrinter {
         text: &[u8],
         ends: &[CellEnd],
     ) -> io::Result<()> {
-        let text = str::from_utf8(text).expect("cells are text");
         let rows = Rows { text, is_ascii: text.is_ascii(), ends, columns: names.len() };
         let (mut lines, count) = (Vec::with_capacity(2 * text.len()), rows.all().len());
         let mut is_first = self.parts.is_empty();
@@ -101,7 +112,7 @@ fn lay_out(names: &[String], rows: &Rows, screen: Option<Screen>) -> Vec<Vec<Col
     let columns = |stacked: bool| -> Vec<Column> {
         let column = |(index, name): (usize, &String)| {
             let words: Vec<_> = if stacked { name.split_inclusive('_').collect() } else { vec![name] };
-            let cells = rows.all().map(|row| rows.cell(row, index).1);
+            let cells = rows.all().map(|row| rows.cell(row, index).characters);
             let width = cells.chain(words.iter().map(|word| word.len())).max().unwrap_or(0);
             Column { index, heading: wrap(&words, width), width, numeric: rows.has_numbers(index) }
         };
@@ -141,7 +152,7 @@ fn write_heading(out: &mut Vec<u8>, columns: &[Column]) {
     let height = columns.iter().map(|column| column.heading.len()).max().unwrap_or(0);
     for from_bottom in (0..height).rev() {
         write_line(out, columns, |column| {
-            column.heading.iter().nth_back(from_bottom).map_or(("", 0), |line| (line, line.chars().count()))
+            Cell::of(column.heading.iter().nth_back(from_bottom).map_or(b"", |line| line.as_bytes()))
         });
     }
 }
@@ -150,19 +161,29 @@ fn write_rows(out: &mut Vec<u8>, columns: &[Column], rows: &Rows, which: Range<u
     which.for_each(|row| write_line(out, columns, |column| rows.cell(row, column.index)));
 }
 
-fn write_line<'a>(out: &mut Vec<u8>, columns: &'a [Column], cell: impl Fn(&'a Column) -> (&'a str, usize)) {
+fn write_line<'a>(out: &mut Vec<u8>, columns: &'a [Column], cell: impl Fn(&'a Column) -> Cell<'a>) {
+    /// A cell of up to this size is copied with this fixed size, which needs no call.
+    const SHORT_BYTES: usize = 32;
     let start = out.len();
     let (mut at, usual_bytes) = (start, span(columns));
     for column in columns {
-        let (cell, characters) = cell(column);
+        let Cell { onward, bytes, characters } = cell(column);
         let padding = column.width.saturating_sub(characters);
         // Spaces are laid for a whole line at a time, and the cells are copied over them.
-        if out.len() < at + padding + cell.len() {
-            out.resize(at + cell.len() + usual_bytes, b' ');
+        if out.len() < at + padding + bytes + SHORT_BYTES {
+            out.resize(at + usual_bytes + bytes + SHORT_BYTES, b' ');
         }
-        out[if column.numeric { at + padding } else { at }..][..cell.len()].copy_from_slice(cell.as_bytes());
-        at += padding + cell.len() + GAP;
+        let room = &mut out[if column.numeric { at + padding } else { at }..];
+        match onward.first_chunk::<SHORT_BYTES>() {
+            Some(with_excess) if bytes <= SHORT_BYTES => {
+                room[..SHORT_BYTES].copy_from_slice(with_excess);
+                room[bytes..][..SHORT_BYTES].fill(b' ');
+            }
+            _ => room[..bytes].copy_from_slice(&onward[..bytes]),
+        }
+        at += padding + bytes + GAP;
     }
+    out.truncate(at);
     out.truncate(start + out[start..].trim_ascii_end().len());
     out.push(b'\n');
 }

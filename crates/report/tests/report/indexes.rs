@@ -105,9 +105,13 @@ async fn reading_parts_finds_what_a_look_at_every_record_finds() {
 #[tokio::test]
 async fn on_s3_a_look_up_of_one_address_fetches_a_small_part() {
     let ((mock, sink), size) = (on_s3(), COMMIT.files[0].bytes.len());
-    assert_eq!(look_up(&sink, "--address 192.0.2.1").await.unwrap(), (Vec::new(), 0));
+    // A Bloom filter admits a few absent addresses, so the mean is what counts.
+    const ABSENT: usize = 50;
+    for host in 0..ABSENT {
+        assert_eq!(look_up(&sink, &format!("--address 192.0.2.{host}")).await.unwrap(), (Vec::new(), 0));
+    }
     let absent_bytes = mock.served_bytes();
-    assert!(absent_bytes < size * 3 / 100, "{absent_bytes} of {size}");
+    assert!(absent_bytes / ABSENT < size * 3 / 100, "{} of {size}", absent_bytes / ABSENT);
     let line = format!("--address {MAPPED}");
     assert_eq!(look_up(&sink, &line).await.unwrap(), expected(&line));
     let present_bytes = mock.served_bytes() - absent_bytes;
