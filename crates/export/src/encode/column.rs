@@ -342,6 +342,9 @@ impl ColumnBuilder {
             let nulls = Some(self.nulls as u64);
             metadata =
                 metadata.set_statistics(Statistics::int64(Some(least), Some(most), None, nulls, false));
+        } else if self.kind == Kind::Address {
+            // DuckDB asks a chunk's Bloom filter only if the chunk has statistics.
+            metadata = metadata.set_statistics(Statistics::byte_array(None, None, None, Some(0), false));
         }
         ColumnChunk {
             metadata: metadata.build().expect(IN_MEMORY),

@@ -176,4 +176,11 @@ fn duckdb_uses_the_bloom_filters() {
         );
         assert!(answer["excluded"].as_u64() >= Some(3), "{client}: {answer}");
     }
+    // With the first page destroyed, a query works only if it passes over the first row group.
+    let mut damaged = COMMIT.files[0].bytes.to_vec();
+    damaged["PAR1".len()..][..1000].fill(0xff);
+    std::fs::write(&path, damaged).unwrap();
+    let last = COMMIT.records.last().unwrap().client;
+    let query = format!("SELECT client_port FROM '{path}' WHERE client_ip = '{}'", last.ip());
+    assert_eq!(duckdb.query(&query)[0]["client_port"], last.port());
 }
