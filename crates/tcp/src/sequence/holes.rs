@@ -6,6 +6,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 
 use crate::connection::Ageing;
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
+use crate::spare::Spares;
 use crate::stored::{Stored, stored_struct};
 
 /// Enough for 1% loss at 40 Gb/s over a 100 ms round trip.
@@ -13,6 +14,11 @@ const MAX_HOLES: usize = 4096;
 
 /// Unacknowledged holes are given up after this long, when no sender is still trying.
 const MAX_AGE_US: u32 = 120_000_000;
+
+/// The holes that a new list has room for.
+const FIRST_ROOM: usize = 4;
+
+thread_local!(static SPARE_LISTS: Spares<VecDeque<Hole>> = const { Spares::new() });
 
 /// Holes in sequence order. The list exists only while it has something to remember.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -114,6 +120,14 @@ impl Holes {
             && self.outlier_ack.is_none()
     }
 
+    /// The list is empty. A larger one is not reused, since memory counts towards eviction and must not depend on the thread.
+    pub(super) fn free_list(&mut self) {
+        let list = std::mem::take(&mut self.list);
+        if list.capacity() == FIRST_ROOM {
+            SPARE_LISTS.with(|spares| spares.keep(list));
+        }
+    }
+
     pub(super) fn heap_bytes(&self) -> usize {
         self.list.capacity() * size_of::<Hole>()
     }
@@ -124,6 +138,9 @@ impl Holes {
     }
 
     pub(super) fn insert(&mut self, hole: Hole, capture_loss: &mut CaptureLoss) {
+        if self.list.capacity() == 0 {
+            self.list = SPARE_LISTS.with(Spares::take).unwrap_or_else(|| VecDeque::with_capacity(FIRST_ROOM));
+        }
         self.list.insert(self.first_ending_after(hole.start), hole);
         if self.list.len() > MAX_HOLES
             && let Some(oldest) = self.list.pop_front()

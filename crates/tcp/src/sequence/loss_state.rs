@@ -9,6 +9,7 @@ use crosstap_packet::Segment;
 use super::counters::SequenceCounters;
 use super::dsack::{PackedRuns, Run, Runs, Unmatched};
 use super::holes::{CaptureLoss, Holes};
+use crate::spare::Spares;
 use crate::stored::flat::FlatReader;
 use crate::stored::{Reader, Stored, stored_struct};
 
@@ -45,6 +46,11 @@ stored_struct!(Boxed { holes, capture_loss, counters, unmatched @ 4 });
 
 const NONE: LossState = LossState::Inline { counts: [0; 7], retransmitted_bytes: 0, repeated_bytes: 0 };
 
+thread_local! {
+    static SPARE_RESENT: Spares<Box<Resent>> = const { Spares::new() };
+    static SPARE_BOXED: Spares<Box<Boxed>> = const { Spares::new() };
+}
+
 impl Default for LossState {
     fn default() -> LossState {
         NONE
@@ -80,7 +86,8 @@ impl LossState {
             true => LossState::Inline { counts, retransmitted_bytes, repeated_bytes },
             false => LossState::Resent {
                 counts,
-                rest: Box::new(Resent { retransmitted_bytes, repeated_bytes, runs }),
+                rest: SPARE_RESENT
+                    .with(|spares| spares.boxed(Resent { retransmitted_bytes, repeated_bytes, runs })),
             },
         }
     }
@@ -199,41 +206,53 @@ impl LossState {
     fn set_unmatched(&mut self, unmatched: Unmatched) {
         match (self.small().ok(), self, unmatched) {
             (_, LossState::Resent { rest, .. }, Unmatched::Few(runs)) if !runs.is_empty() => rest.runs = runs,
-            (Some(small), state, Unmatched::Few(runs)) => *state = LossState::of(small, runs),
+            (Some(small), state, Unmatched::Few(runs)) => state.replace(LossState::of(small, runs)),
             (_, state, unmatched) => state.edit(|boxed| boxed.unmatched = unmatched),
         }
     }
 
     #[inline]
     fn edit<T>(&mut self, edit: impl FnOnce(&mut Boxed) -> T) -> T {
-        let mut boxed = self.take_boxed();
-        let result = edit(&mut boxed);
-        *self = LossState::smallest(boxed);
+        let boxed = match &mut *self {
+            LossState::Boxed(boxed) => boxed,
+            small => small.grow(),
+        };
+        let result = edit(boxed);
+        if boxed.holes.is_idle() {
+            self.shrink();
+        }
         result
     }
 
-    fn take_boxed(&mut self) -> Box<Boxed> {
-        match std::mem::take(self) {
-            LossState::Boxed(boxed) => boxed,
-            mut small => Box::new(Boxed {
-                counters: small.counters(),
-                unmatched: small.take_unmatched(),
-                ..Boxed::default()
-            }),
+    /// Gives a small state the full box.
+    #[inline(never)]
+    fn grow(&mut self) -> &mut Boxed {
+        let boxed = Boxed { counters: self.counters(), unmatched: self.take_unmatched(), ..Boxed::default() };
+        self.replace(LossState::Boxed(SPARE_BOXED.with(|spares| spares.boxed(boxed))));
+        let LossState::Boxed(boxed) = self else { unreachable!("it has just got it") };
+        boxed
+    }
+
+    /// Puts a state whose holes are idle into the least room.
+    #[inline(never)]
+    fn shrink(&mut self) {
+        let LossState::Boxed(boxed) = self else { return };
+        boxed.holes.free_list();
+        if let (Some(small), Unmatched::Few(runs)) = (small(&boxed.counters), &mut boxed.unmatched)
+            && boxed.capture_loss == CaptureLoss::default()
+        {
+            let smaller = LossState::of(small, std::mem::take(runs));
+            self.replace(smaller);
         }
     }
 
-    /// The same state in the least room.
-    fn smallest(mut boxed: Box<Boxed>) -> LossState {
-        if !boxed.holes.is_idle() {
-            return LossState::Boxed(boxed);
-        }
-        boxed.holes = Holes::default();
-        match (small(&boxed.counters), &mut boxed.unmatched) {
-            (Some(small), Unmatched::Few(runs)) if boxed.capture_loss == CaptureLoss::default() => {
-                LossState::of(small, std::mem::take(runs))
-            }
-            _ => LossState::Boxed(boxed),
+    /// Its old box has nothing on the heap any more.
+    #[inline(always)]
+    fn replace(&mut self, new: LossState) {
+        match std::mem::replace(self, new) {
+            LossState::Inline { .. } => {}
+            LossState::Resent { rest, .. } => SPARE_RESENT.with(|spares| spares.keep(rest)),
+            LossState::Boxed(boxed) => SPARE_BOXED.with(|spares| spares.keep(boxed)),
         }
     }
 }
