@@ -1,45 +1,50 @@
 //! Writes and reads strings of bits, lowest first.
 
-const BUFFER_BYTES: usize = 320;
+/// Enough for one chunk of a change.
+const ROOM_BYTES: usize = 320;
 
-/// Collects bits in a buffer, which has room for one chunk of a change between two flushes.
+/// Writes bits into [room](with_room) at the end of a list of bytes.
 pub(super) struct BitWriter<'a> {
-    buffer: &'a mut [u8; BUFFER_BYTES],
-    /// The whole bytes in the buffer.
+    room: &'a mut [u8; ROOM_BYTES],
+    /// The whole bytes in it.
     len: usize,
-    /// The bits after those, and how many they are: fewer than eight.
-    pending: u64,
-    pending_bits: u32,
+    pending: Pending,
 }
 
-impl<'a> BitWriter<'a> {
-    pub const BUFFER: [u8; BUFFER_BYTES] = [0; BUFFER_BYTES];
+/// The bits after the last whole byte, and how many they are: fewer than eight.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Pending(u64, u32);
 
-    #[inline(always)]
-    pub fn new(buffer: &'a mut [u8; BUFFER_BYTES]) -> Self {
-        BitWriter { buffer, len: 0, pending: 0, pending_bits: 0 }
-    }
+/// Appends to `out` the whole bytes of the `pending` bits and of those that `write` puts.
+#[inline(always)]
+pub(super) fn with_room(out: &mut Vec<u8>, pending: &mut Pending, write: impl FnOnce(&mut BitWriter)) {
+    let start = out.len();
+    out.extend_from_slice(&[0; ROOM_BYTES]);
+    let mut bits =
+        BitWriter { room: out.last_chunk_mut().expect("it was just added"), len: 0, pending: *pending };
+    write(&mut bits);
+    let end = start + bits.len;
+    *pending = bits.pending;
+    out.truncate(end);
+}
 
+impl BitWriter<'_> {
     /// Appends a `value` that fits `width` bits, at most 56. It always stores eight bytes, and so needs no branch.
     #[inline(always)]
     pub fn put(&mut self, value: u64, width: u32) {
-        let (word, bits) = (self.pending | value << self.pending_bits, self.pending_bits + width);
-        self.buffer[self.len..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
+        let Pending(pending, pending_bits) = self.pending;
+        let (word, bits) = (pending | value << pending_bits, pending_bits + width);
+        self.room[self.len..][..size_of::<u64>()].copy_from_slice(&word.to_le_bytes());
         self.len += (bits / u8::BITS) as usize;
-        (self.pending, self.pending_bits) = (word >> (bits / u8::BITS * u8::BITS), bits % u8::BITS);
+        self.pending = Pending(word >> (bits / u8::BITS * u8::BITS), bits % u8::BITS);
     }
+}
 
-    /// Moves the whole bytes to `out`.
+impl Pending {
+    /// Appends them and one zero bit, with more zeros up to a whole byte.
     #[inline(always)]
-    pub fn flush(&mut self, out: &mut Vec<u8>) {
-        out.extend_from_slice(&self.buffer[..std::mem::take(&mut self.len)]);
-    }
-
-    /// Moves all the rest to `out`, with zeros up to a whole byte.
-    #[inline(always)]
-    pub fn finish(mut self, out: &mut Vec<u8>) {
-        self.put(0, u8::BITS - 1);
-        self.flush(out);
+    pub fn finish(self, out: &mut Vec<u8>) {
+        out.push(self.0 as u8);
     }
 }
 

@@ -15,11 +15,13 @@
 use std::hint::select_unpredictable as select;
 
 use crosstap_packet::set_bits;
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x8};
 
-use super::bits::{BitReader, BitWriter};
+use super::bits::{BitReader, BitWriter, Pending, with_room};
 use super::code::Code;
 use super::flat::{FlatState, Group, LANES};
-use super::{Reader, Stored, unzigzag, zigzag};
+use super::{Reader, Stored, unzigzag};
 
 pub(super) const CHUNK: usize = 8;
 /// This lane of the first group stands for the rare parts, and its number is that of their new bytes.
@@ -34,25 +36,8 @@ impl FlatState {
         let (head, tail) = if is_rare_new { common_ends(&before.rare, &self.rare) } else { (0, 0) };
         let new_rare = &self.rare[head..self.rare.len() - tail];
 
-        let (mut numbers, mut buffer) = ([[0; LANES]; CHUNK], BitWriter::BUFFER);
-        let mut bits = BitWriter::new(&mut buffer);
-        let lanes = self.compare_chunk(before, 0, &mut numbers);
-        numbers[0][RARE_LANE] = new_rare.len() as u32;
-        put_chunk(0, lanes | u64::from(is_rare_new) << RARE_LANE, &numbers, code, &mut bits);
-        let mut written = 1;
-        for chunk in 1..self.groups.len().max(before.groups.len()).div_ceil(CHUNK) {
-            // Chunks without a change are written only to reach one that has some.
-            let lanes = self.compare_chunk(before, chunk, &mut numbers);
-            while lanes != 0 && written <= chunk {
-                bits.flush(out);
-                bits.put(1, 1);
-                put_chunk(written, if written == chunk { lanes } else { 0 }, &numbers, code, &mut bits);
-                written += 1;
-            }
-        }
-        bits.put(0, 1);
-        bits.finish(out);
-
+        let rare_bytes = is_rare_new.then_some(new_rare.len() as u32);
+        dispatch!(Level::new(), simd => self.put_chunks(simd, before, rare_bytes, code, out));
         if is_rare_new {
             if !before.rare.is_empty() {
                 (head as u64, tail as u64).put(out);
@@ -61,12 +46,58 @@ impl FlatState {
         }
     }
 
+    #[inline(always)]
+    fn put_chunks(
+        &self,
+        simd: impl Simd,
+        before: &FlatState,
+        rare_bytes: Option<u32>,
+        code: &Code,
+        out: &mut Vec<u8>,
+    ) {
+        let (mut numbers, pending) = ([[0; LANES]; CHUNK], &mut Pending::default());
+        let lanes =
+            self.compare_chunk(simd, before, 0, &mut numbers) | u64::from(rare_bytes.is_some()) << RARE_LANE;
+        numbers[0][RARE_LANE] = rare_bytes.unwrap_or(0);
+        with_room(
+            out,
+            pending,
+            #[inline(always)]
+            |bits| put_chunk(0, lanes, &numbers, code, bits),
+        );
+        let mut written = 1;
+        for chunk in 1..self.groups.len().max(before.groups.len()).div_ceil(CHUNK) {
+            // Chunks without a change are written only to reach one that has some.
+            let lanes = self.compare_chunk(simd, before, chunk, &mut numbers);
+            while lanes != 0 && written <= chunk {
+                with_room(
+                    out,
+                    pending,
+                    #[inline(always)]
+                    |bits| {
+                        bits.put(1, 1);
+                        put_chunk(written, if written == chunk { lanes } else { 0 }, &numbers, code, bits);
+                    },
+                );
+                written += 1;
+            }
+        }
+        pending.finish(out);
+    }
+
     /// Gives each lane of a chunk its number, and returns a bit for each that has changed.
     #[inline(always)]
-    fn compare_chunk(&self, before: &FlatState, chunk: usize, numbers: &mut [Group; CHUNK]) -> u64 {
+    fn compare_chunk(
+        &self,
+        simd: impl Simd,
+        before: &FlatState,
+        chunk: usize,
+        numbers: &mut [Group; CHUNK],
+    ) -> u64 {
         let mut lanes = 0;
         for (at, numbers) in numbers.iter_mut().enumerate() {
-            let (group, mask) = compare(before.group(chunk * CHUNK + at), self.group(chunk * CHUNK + at));
+            let (group, mask) =
+                compare(simd, before.group(chunk * CHUNK + at), self.group(chunk * CHUNK + at));
             *numbers = group;
             lanes |= u64::from(mask) << (LANES * at);
         }
@@ -136,15 +167,6 @@ fn common_ends(old: &[u8], new: &[u8]) -> (usize, usize) {
     (head, old[head..].iter().rev().zip(new[head..].iter().rev()).take_while(|(old, new)| old == new).count())
 }
 
-#[inline(always)]
-fn change(old: u32, new: u32, lane: usize) -> u32 {
-    match lane {
-        0 | 1 => new.wrapping_sub(old),
-        2 | 3 => zigzag(new.wrapping_sub(old).cast_signed()),
-        _ => new,
-    }
-}
-
 pub(super) fn changed(old: u32, change: u32, lane: usize) -> u32 {
     let difference = select(lane < 2, change, unzigzag(change).cast_unsigned());
     select(lane < 4, old, 0).wrapping_add(select(lane < 4, difference, change))
@@ -152,12 +174,12 @@ pub(super) fn changed(old: u32, change: u32, lane: usize) -> u32 {
 
 /// The number for each lane, and a bit for each that has changed.
 #[inline(always)]
-fn compare(old: &Group, new: &Group) -> (Group, u8) {
-    let same = |from: usize| {
-        let half = |group: &Group| wide::u32x4::from_array(std::array::from_fn(|lane| group[from + lane]));
-        half(old).simd_eq(half(new)).to_bitmask() as u8
-    };
-    (std::array::from_fn(|lane| change(old[lane], new[lane], lane)), !(same(0) | same(4) << 4))
+fn compare(simd: impl Simd, old: &Group, new: &Group) -> (Group, u8) {
+    let (old, new) = (u32x8::load_array_ref(simd, old), u32x8::load_array_ref(simd, new));
+    let (lane, rise) = (u32x8::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7]), new - old);
+    let zigzag = rise.simd_ge(1 << 31).select(!(rise << 1), rise << 1);
+    let numbers = lane.simd_lt(2).select(rise, lane.simd_lt(4).select(zigzag, new));
+    (*numbers, !old.simd_eq(new).to_bitmask() as u8)
 }
 
 #[cfg(test)]
