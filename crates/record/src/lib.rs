@@ -216,7 +216,7 @@ impl Path {
     /// `acknowledged` says that some segment acknowledged another, which proves that both directions existed.
     #[inline]
     pub fn of(c2s: &Taps, s2c: &Taps, acknowledged: bool) -> Path {
-        Path::seen(!c2s.is_empty() && !s2c.is_empty(), c2s == s2c, acknowledged)
+        Path::seen(!c2s.is_empty() && !s2c.is_empty(), c2s.iter().eq(s2c), acknowledged)
     }
 
     #[inline(always)]

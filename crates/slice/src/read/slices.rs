@@ -15,6 +15,8 @@ use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, read_entr
 
 /// How many pieces ahead their bytes are fetched.
 const PIECES_AHEAD: usize = 6;
+/// The same among short keys, which take less time each.
+const SHORT_PIECES_AHEAD: usize = 20;
 /// At each end of a piece, since it is read from both. The processor's own prefetcher takes over in a long one.
 const PREFETCH_BYTES: usize = 256;
 
@@ -170,10 +172,14 @@ impl Filler<'_> {
         for (group, &(end, packets)) in ends.iter().enumerate() {
             let (pieces, key) = (&by_key[start..end], &list[groups.first_run(group)].0);
             let ahead = by_key.get(start + PIECES_AHEAD..).unwrap_or_default();
-            prefetch(&list[groups.first_run((group + PIECES_AHEAD).min(ends.len() - 1))].0);
+            prefetch(&list[groups.first_run((group + SHORT_PIECES_AHEAD).min(ends.len() - 1))].0);
             if packets < SegmentBatch::FEWEST_IN_LANES {
-                for Listed { piece, slice } in ahead.iter().take(pieces.len()) {
-                    prefetch(self.slices[*slice as usize].1.as_ptr().wrapping_add(piece.start as usize));
+                for Listed { piece, slice } in
+                    ahead.iter().skip(SHORT_PIECES_AHEAD - PIECES_AHEAD).take(pieces.len())
+                {
+                    let bytes = self.slices[*slice as usize].1.as_ptr();
+                    prefetch(bytes.wrapping_add(piece.start as usize));
+                    prefetch(bytes.wrapping_add(piece.end()));
                 }
                 self.add_segments(pieces, packets);
                 self.batch.end_segments(&flow_key(*key), packets);
