@@ -12,6 +12,8 @@ const ROOM_BYTES: u64 = 2 << 30;
 const ROOMY_PURGE_DELAY_MS: std::ffi::c_long = 15_000;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+/// No process gains more than this in one interval. One that has several times as much room is checked that much less often.
+const MOST_GROWTH_BYTES: u64 = 2 << 30;
 
 /// Watches the process's resident memory from now on. Call it once.
 pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
@@ -23,7 +25,6 @@ pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
     let (mut system, pid) = (System::new().map_err(io::Error::other)?, Pid::from_u32(std::process::id()));
     let watch = move || {
         loop {
-            std::thread::sleep(CHECK_INTERVAL);
             let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
             system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
             let resident_bytes = system.process(pid).map_or(0, |process| process.memory());
@@ -31,6 +32,10 @@ pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
                 roomy = !roomy;
                 keep_spare_memory(roomy).expect("the same call worked at the start");
             }
+            let is_safe = |intervals: &u32| {
+                has_room(budget_bytes, resident_bytes + u64::from(*intervals) * MOST_GROWTH_BYTES, true)
+            };
+            std::thread::sleep(CHECK_INTERVAL * (1..).take_while(is_safe).last().unwrap_or(1));
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
