@@ -172,8 +172,8 @@ class Lab:
         with (self.folder / "checks.log").open("a") as log:
             return subprocess.call([new, "check-upgrade", step, status, *notes], stdout=log, stderr=log) == 0
 
-    def upgrade(self, new: Path, hold_s: float) -> None:
-        """Follows docs/operations.md."""
+    def upgrade(self, new: Path, hold_s: float, down_s: float) -> None:
+        """Follows docs/deployment.md."""
         old_agents = list(self.agents.values())
         for tap in HOSTS:
             self.start_agent(new, tap, "--take-over")
@@ -184,6 +184,7 @@ class Lab:
             process.terminate()
         for process in self.nodes.values():
             process.wait()
+        time.sleep(down_s)
         self.crosstap = new
         for node in NODES:
             self.start_node(node)
@@ -221,7 +222,7 @@ def play(lab: Lab, args: argparse.Namespace) -> bool:
     lab.start_or_stop_traffic()
     time.sleep(25)
     if args.upgrade_from:
-        lab.upgrade(args.crosstap, args.hold)
+        lab.upgrade(args.crosstap, args.hold, args.down)
     else:
         lab.take_over_in_turn(args.kill_node)
         lab.rotate_certificates()
@@ -242,6 +243,7 @@ def main() -> None:
     parser.add_argument("--kill-node", action="store_true")
     parser.add_argument("--upgrade-from", type=Path)
     parser.add_argument("--hold", type=float, default=0, help="seconds for which new agents hold before an upgrade")
+    parser.add_argument("--down", type=float, default=0, help="seconds between the old nodes and the new")
     args = parser.parse_args(sys.argv[2:])
     args.folder.mkdir()
     lab = Lab(args.folder.absolute(), args.upgrade_from or args.crosstap)
