@@ -1,7 +1,7 @@
 //! One tap's captures, and what must be done to their times.
 
 use std::hash::{Hash, Hasher};
-use std::io::{self, Read};
+use std::io::{self, BufRead, BufReader, Read};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -15,6 +15,8 @@ use crate::{EarlyEnd, Pipe, Reader, unreadable};
 
 /// A file is known by its length and this much of its start.
 const IDENTITY_BYTES: u64 = 1 << 20;
+/// So much of that is read at a time, and stays in the cache.
+const HASHED_BYTES: usize = 64 << 10;
 
 pub struct CapturedTap {
     pub name: String,
@@ -119,12 +121,16 @@ impl CapturedTap {
         decompressors.max().unwrap_or(0) + sorters.max().unwrap_or(0)
     }
 
-    /// Hashes what its frames and gaps depend on. Returns false if it has a pipe.
+    /// Hashes what its frames and gaps depend on. Returns false if it has a pipe. The `hasher` must not care how
+    /// bytes are divided among its calls.
     pub fn identify(&self, hasher: &mut impl Hasher) -> io::Result<bool> {
         for file in &self.files {
-            let mut bytes = file.size_bytes.to_le_bytes().to_vec();
-            file.bytes()?.take(IDENTITY_BYTES).read_to_end(&mut bytes)?;
-            hasher.write(&bytes);
+            hasher.write(&file.size_bytes.to_le_bytes());
+            let mut start = BufReader::with_capacity(HASHED_BYTES, file.bytes()?.take(IDENTITY_BYTES));
+            while !start.fill_buf()?.is_empty() {
+                hasher.write(start.buffer());
+                start.consume(start.buffer().len());
+            }
         }
         // Settings that change no frame are left out, so that the hash does not depend on which other taps
         // are read with this one.
