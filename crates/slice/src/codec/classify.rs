@@ -126,22 +126,24 @@ impl Block {
         use clocks::*;
         let (part, unfit) = (&self.clocks, S::u32s::splat(simd, UNFIT));
         let pause = part.change(simd, TIME, slot);
-        let ticks = (pause * TICKS_PER_US.0) >> TICKS_PER_US.1;
-        let ts_ecr = part.change(simd, TS_ECR, slot);
-        let mut coded = choose!(tests, TS_ECR, [[unfit, ts_ecr], [unfit, ts_ecr - ticks]]);
+        let (mut coded, is_later) = (Coded::first_classes(simd), load(simd, &self.is_later, slot));
         let tie = load(simd, &part.values[TIE], slot);
         if tie.simd_eq(0).any_false() {
             let is_tied = pause.simd_eq(0);
             let numbers = [is_tied.select(unfit, tie), is_tied.select(part.change(simd, TIE, slot), unfit)];
-            coded = coded.then(choose!(tests, TIE, [numbers; 2]));
+            coded = choose!(tests, TIE, [numbers; 2]);
         }
-
-        let (control, ts_val) =
-            (load(simd, &self.shapes.values[shape::CONTROL], slot), part.change(simd, TS_VAL, slot));
-        // A clock that stands through a long pause is too far off for the scaled classes, and may take the first.
-        let stands = (!control & shape::mark(Marks::TIMESTAMPS) | ts_val | ticks).simd_eq(0);
-        coded = choose!(tests, TS_VAL, [[unfit, stands.select(unfit, ts_val)], [unfit, ts_val - ticks]])
-            .then(coded);
+        let control = load(simd, &self.shapes.values[shape::CONTROL], slot);
+        let (ts_val, ts_ecr) = (part.change(simd, TS_VAL, slot), part.change(simd, TS_ECR, slot));
+        const STAMPED: u32 = shape::mark(Marks::TIMESTAMPS);
+        if ((control & STAMPED | ts_val | ts_ecr) & is_later).simd_eq(0).any_false() {
+            let ticks = (pause * TICKS_PER_US.0) >> TICKS_PER_US.1;
+            coded = choose!(tests, TS_ECR, [[unfit, ts_ecr], [unfit, ts_ecr - ticks]]).then(coded);
+            // A clock that stands through a long pause is too far off for the scaled classes, and may take the first.
+            let stands = (!control & STAMPED | ts_val | ticks).simd_eq(0);
+            let numbers = [[unfit, stands.select(unfit, ts_val)], [unfit, ts_val - ticks]];
+            coded = choose!(tests, TS_VAL, numbers).then(coded);
+        }
 
         // The exponent and the first bit of a float's fraction count half octaves. That of 2.0 is 256.
         let number = (pause & Row::TIME) + 2;
@@ -193,6 +195,12 @@ struct Coded<S: Simd> {
 }
 
 impl<S: Simd> Coded<S> {
+    /// Any fields, if they all have their first classes.
+    #[inline(always)]
+    fn first_classes(simd: S) -> Coded<S> {
+        Coded { symbols: S::u32s::splat(simd, 0), raws: S::u32s::splat(simd, 0) }
+    }
+
     /// One `field` with so many `CLASSES`. `numbers` has what a class must hold, by whether it is scaled and whether it
     /// is one of changes.
     #[inline(always)]

@@ -3,15 +3,14 @@
 //! Directions are kept in a direct-mapped *cache*, not a table. A miss only makes one more opening, and sorting joins a
 //! key's openings anyway. So the hash needs no secret: flows that are chosen to collide cost no more than new ones.
 
-use crosstap_packet::{Flags, Flow, FlowKey, Parsed, Side, prefetch_far};
+use crosstap_packet::{Flags, Flow, Parsed, prefetch_far};
 use fearless_simd::prelude::*;
 use fearless_simd::{u8x64, u32x8};
 
-use super::group::{Each, GROUP_PACKETS, Group, Route, places};
+use super::group::{GROUP_PACKETS, Group, Route, places};
 use super::logs::Logs;
 use crate::Sharding;
 use crate::activity::Activity;
-use crate::rows::Opening;
 use crate::unrolled::for_each_place;
 
 /// Between these bounds the cache grows to keep a line for each of a step's misses. The most take 16 MiB: packets come in
@@ -25,7 +24,6 @@ pub struct Directions {
     lines: Vec<Line>,
     /// In this step, not counting those of a SYN or RST.
     misses: usize,
-    openings: Box<Each<Opening>>,
 }
 
 #[derive(Clone, Copy)]
@@ -90,9 +88,7 @@ impl Directions {
     pub const BYTES_EACH: usize = size_of::<Line>();
 
     pub fn new(sharding: Sharding) -> Directions {
-        let opening = Opening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
-        let lines = vec![Line::EMPTY; MIN_LINES];
-        Directions { sharding, lines, misses: 0, openings: Box::new([opening; _]) }
+        Directions { sharding, lines: vec![Line::EMPTY; MIN_LINES], misses: 0 }
     }
 
     /// The memory that this step's directions need.
@@ -134,10 +130,11 @@ impl Directions {
         );
     }
 
-    /// Sets the routes of a group that has been hashed, and logs the openings that this takes. Its packets `v6` are IPv6.
+    /// Sets the routes of a group that has been hashed, and makes the openings that this takes. Its packets `v6` are IPv6.
     #[inline(always)]
     pub fn find<S: Simd>(&mut self, simd: S, group: &mut Group, v6: u64, logs: &mut Logs) {
         let missed = self.look_up(simd, group);
+        group.with_openings = 0;
         if missed == 0 {
             return;
         }
@@ -147,6 +144,7 @@ impl Directions {
         // Each IP version has loops of its own, since no predictor can guess the version.
         self.assign_shards(simd, group, missed & !followers & !v6, false);
         self.assign_shards(simd, group, missed & !followers & v6, true);
+        group.with_openings = missed & !followers;
         self.open(group, missed & !followers, logs);
         for at in places(followers) {
             let Route { opening, shard, connection } =
@@ -195,31 +193,29 @@ impl Directions {
         new
     }
 
-    /// Logs the openings of these `packets`, and lets their lines have their routes.
+    /// Numbers the openings of these `packets`, and lets their lines have their routes.
     #[inline(always)]
     fn open(&mut self, group: &mut Group, packets: u64, logs: &mut Logs) {
-        let (last, mut nowhere) = (self.lines.len() - 1, Route::default());
+        let last = self.lines.len() - 1;
         let lines = &mut self.lines[..=last];
         for at in places(packets) {
             let (Route { shard, connection, .. }, hash) = (group.routes[at], group.hashes[at]);
-            let opening = logs.open(shard, &self.openings[at]);
-            let kept = std::hint::select_unpredictable(
-                hash == 0,
-                &mut nowhere,
-                &mut lines[hash as usize & last].route,
-            );
-            (*kept, group.routes[at]) =
-                (Route { opening, shard, connection }, Route { opening, shard, connection });
+            let opening = logs.open(shard);
+            group.routes[at].opening = opening;
+            // A packet without a hash leaves the line as it is. The compiler would make a branch of a plain choice.
+            let kept = &mut lines[hash as usize & last].route;
+            let [old, new] = [*kept, Route { opening, shard, connection }].map(bytemuck::cast::<_, u64>);
+            *kept = bytemuck::cast(old ^ ((old ^ new) * u64::from(hash != 0)));
         }
     }
 
     #[inline(always)]
     fn assign_shards<S: Simd>(&mut self, simd: S, group: &mut Group, mut packets: u64, is_v6: bool) {
-        let Directions { sharding, openings, .. } = self;
+        let (sharding, openings) = (&self.sharding, &mut group.openings);
         for at in places(packets) {
             let flow = &group.packets[at].flow;
             (openings[at].key, openings[at].sender) = flow.key_as(is_v6);
-            group.routes[at].connection = Activity::connection(flow);
+            group.routes[at].connection = Activity::connection(flow).into();
         }
         while packets != 0 {
             // If fewer than four are left, the last is repeated.

@@ -1,6 +1,8 @@
 //! Packets that go through each of a step's loops together.
 
-use crosstap_packet::{Parsed, set_bits};
+use crosstap_packet::{FlowKey, Parsed, Side, set_bits};
+
+use crate::rows::Opening;
 
 /// So that a set of them is the bits of one word.
 pub const GROUP_PACKETS: usize = u64::BITS as usize;
@@ -20,22 +22,33 @@ pub struct Group {
     /// Of their flows.
     pub hashes: Each<u32>,
     pub routes: Each<Route>,
+    /// Only of the packets `with_openings`.
+    pub openings: Each<Opening>,
+    pub with_openings: u64,
     pub len: usize,
 }
 
 /// Where a direction's packets go.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, bytemuck::Pod, bytemuck::Zeroable)]
 #[repr(C, align(8))]
 pub struct Route {
     /// Its opening's number in its shard's log.
     pub opening: u32,
     pub shard: u16,
     /// Its place in the [`Activity`](crate::activity::Activity).
-    pub connection: u8,
+    pub connection: u16,
 }
 
 impl Default for Group {
     fn default() -> Group {
-        Group { packets: [Parsed::default(); _], hashes: [0; _], routes: [Route::default(); _], len: 0 }
+        let opening = Opening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
+        Group {
+            packets: [Parsed::default(); _],
+            hashes: [0; _],
+            routes: [Route::default(); _],
+            openings: [opening; _],
+            with_openings: 0,
+            len: 0,
+        }
     }
 }

@@ -37,6 +37,16 @@ impl<T: Copy, const CHUNK: usize> Lists<T, CHUNK> {
         Appender { tails: &mut self.tails, stock: &mut self.stock }
     }
 
+    /// Starts fetching the memory for a shard's next item, which may lie in two cache lines.
+    #[inline(always)]
+    pub fn expect(&self, shard: u16) {
+        let next = self.tails[usize::from(shard)].as_ptr_range().end;
+        prefetch_far(next);
+        if !CACHE_LINE_BYTES.is_multiple_of(size_of::<T>()) {
+            prefetch_far(next.wrapping_add(1));
+        }
+    }
+
     /// Ends the step, and takes out each shard's list.
     pub fn close(&mut self) -> impl Iterator<Item = Chunks<T>> {
         // The step has not needed these.

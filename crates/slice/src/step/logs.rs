@@ -6,6 +6,10 @@ use super::StepSize;
 use super::group::{Group, places};
 use super::lists::Lists;
 use crate::rows::{Log, Opening};
+use crate::unrolled::for_each_place;
+
+/// The ends of so many logs stay in the cache from one packet to the next.
+const NEAR_SHARDS: usize = 256;
 
 pub struct Logs {
     /// The allocator gives a larger chunk a page of its own, of which up to a third is wasted.
@@ -30,13 +34,29 @@ impl Logs {
         self.size
     }
 
-    /// Returns the opening's number.
+    /// Returns the number of a shard's next opening, which must come with the next group that is added.
     #[inline(always)]
-    pub fn open(&mut self, shard: u16, opening: &Opening) -> u32 {
-        self.openings.appender().append(shard, opening);
+    pub fn open(&mut self, shard: u16) -> u32 {
+        self.openings.expect(shard);
         self.size.openings += 1;
         let opened = &mut self.opened[usize::from(shard)];
         std::mem::replace(opened, *opened + 1)
+    }
+
+    /// Starts fetching the memory for a group that has its routes. In a loop of their own, the fetches also overlap their
+    /// walks of the page tables.
+    #[inline(always)]
+    pub fn expect(&self, group: &Group, with_extras: u64) {
+        if self.opened.len() > NEAR_SHARDS {
+            for_each_place(
+                group.len,
+                #[inline(always)]
+                |at| self.rows.expect(group.routes[at].shard),
+            );
+        }
+        for at in places(with_extras) {
+            self.extras.expect(group.routes[at].shard);
+        }
     }
 
     /// Logs a group that has its routes. Returns its packets of 64 KiB or more.
@@ -45,6 +65,10 @@ impl Logs {
         let mut rows = self.rows.appender();
         for (packet, route) in group.packets[..group.len].iter().zip(&group.routes) {
             rows.append(route.shard, &packet.row).0[Row::NUMBER] = route.opening;
+        }
+        let mut openings = self.openings.appender();
+        for at in places(group.with_openings) {
+            openings.append(group.routes[at].shard, &group.openings[at]);
         }
         let (mut extras, mut huge) = (self.extras.appender(), 0);
         for at in places(with_extras) {

@@ -52,7 +52,7 @@ impl Survey {
         for_each_place(
             group.len,
             #[inline(always)]
-            |at| activity.note(group.routes[at].connection, self.kinds[at], self.notes[at]),
+            |at| activity.note(group.routes[at].connection as u8, self.kinds[at], self.notes[at]),
         );
     }
 }
