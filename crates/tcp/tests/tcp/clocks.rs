@@ -87,3 +87,11 @@ fn nor_is_a_bare_flight_that_the_receiver_has_asked_for_again() {
     sightings.retain(|own| own.tap != C || !(-68.5..-60.0).contains(&own.ms()));
     assert!(!is_ambiguous(&sightings));
 }
+
+#[test]
+fn an_answer_to_a_transmission_that_the_tap_missed_does_not_precede_its_question() {
+    let rest = [data(50.0, 0), ack(60.0, 1), ack(110.0, 2), data(900.0, 1)];
+    let mut sent = dressed(after_handshake(rest), Headers::Timestamps);
+    sent[5].segment.ts_ecr = sent[5].segment.ts_val - 10;
+    assert!(!is_ambiguous(&sent));
+}

@@ -143,6 +143,8 @@ fn one_quick_retransmission_is_no_mirror_in_a_layer() {
     let resent = record(&sent);
     assert!(resent.partial_reasons.is_empty());
     assert_eq!((resent.c2s.packets, resent.c2s.bytes), (404, 40_200));
+    let fin = server(900.0, "FA", 5_000, 41_000, 0);
+    assert!(record(&through_layers(&[fin, fin.later(0.1)])).partial_reasons.is_empty());
 
     let copies = sent.iter().filter(|own| own.tap == C).map(|own| own.later(0.02));
     let mirrored = record(&Vec::from_iter(copies.chain(sent.iter().copied())));
@@ -155,4 +157,21 @@ fn a_run_of_retransmissions_may_be_held_up_midway() {
     let again = [data(400.0, 0), data(415.0, 1)].map(|own| own.stamped(400, 0));
     let c2s = record(&after_handshake(flight.chain(again).chain([ack(430.0, 20)]))).c2s;
     assert_eq!((c2s.bytes, c2s.retransmissions), (2_200, Some(2)));
+}
+
+#[test]
+fn a_sprayed_tap_that_gets_segments_in_pairs_does_not_stay_in_series() {
+    // Tap C's clock is 250 ms behind, so its retransmission comes before the original at tap A.
+    let tap = |index| if [1, 5, 6, 8, 9, 10].contains(&index) { A } else { C };
+    let upload = (0..11).map(|index| data(50.0 + f64::from(index), index).at(tap(index)));
+    let sent = dressed(
+        after_handshake(upload.chain([
+            data(160.0, 1).at(C),
+            ack(170.0, 11),
+            client(180.0, "A", 2_100, 5_000, 0).at(C),
+        ])),
+        Headers::Ids,
+    );
+    let c2s = record(&shifted(&sent, C, -250.0)).c2s;
+    assert_eq!((c2s.lost_between_taps, c2s.lost_between), (None, None));
 }

@@ -11,9 +11,6 @@ use crate::sequence::Stream;
 
 /// Two layers of two.
 const LEAST_VANTAGES: usize = 4;
-/// A mirror at one of a layer's four taps makes one byte in 18 a copy that two layers do not explain. Under one in this
-/// many, a quick retransmission has passed for a mirror's copy.
-const BYTES_PER_MIRRORED: u64 = 20;
 
 impl Vantages {
     /// Whether a probe has reached a second vantage with the TTL of a first one, as it does across a bridge.
@@ -45,13 +42,6 @@ impl Vantages {
     #[inline]
     pub fn has_layer(&self, ttl: u8) -> bool {
         self.may_be_layers() && self.timed(false).next().is_some() && self.layer(ttl).count() > 1
-    }
-
-    /// Whether a mirror may add copies to those that so many `layers` make of the sighted `bytes`. One that has copied only
-    /// ACKs cannot be checked.
-    fn is_mirrored_beside(&self, layers: u64, bytes: u64) -> bool {
-        let unexplained = self.copied_bytes.saturating_sub(bytes - bytes.div_ceil(layers));
-        self.has_duplicates() && !(1..=bytes / BYTES_PER_MIRRORED).contains(&unexplained)
     }
 
     /// Whether the vantages of each TTL lack much of `union` between them. Those that came first may have been taken
@@ -92,7 +82,7 @@ impl HalfConnection {
         let lacks_room_for_bridge =
             || sizes.clone().all(|size| size < LEAST_VANTAGES) && (self.is_layered() || peer.is_layered());
         let is_counted = (count > 1 && sizes.clone().all(|size| size > 1))
-            && !vantages.is_mirrored_beside(count, self.sighted_bytes)
+            && !vantages.duplicates.as_ref().is_some_and(|filter| filter.is_proved_mirror(self.sightings))
             && ((!vantages.has_bridge() && (is_shared_out(self) || is_shared_out(peer)))
                 || lacks_room_for_bridge());
         is_counted.then_some(count)

@@ -101,7 +101,8 @@ impl Vantages {
             && segment.len > 0
             && segment.seq() == self.list[sighting.at].stream.next;
         // A vantage that skips nothing shares no packets out, whatever the others skip.
-        let sees_all = carries_on && (before > 0 || self.overlap_at(sighting.at).is_some());
+        let sees_all = (carries_on && self.list[sighting.at].lacks(&sender.stream) == 0)
+            && (before > 0 || self.overlap_at(sighting.at).is_some());
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn && !self.may_be_retried_syn(sighting, context) => PROOF,
