@@ -48,13 +48,21 @@ function problemCard() {
     [...problems].slice(0, PROBLEMS_SHOWN).map((problem) => html("p", { class: "bad" }, problem)));
 }
 
+// Notes on what happened head the page. These say only how to read any figures, and follow them.
+const isGeneral = (note) => /^(A direction that|An answer that|What passed only|What is one_way|Traffic is left out)/.test(note);
+
+function footnoteCards() {
+  const general = [...notes].filter(isGeneral);
+  return general.length ? [card("How to read this view", general.sort().join(" "))] : [];
+}
+
 function noteCards() {
-  const topic = (note) => note.match(/^(Link|Tap)/)?.[0];
+  const topic = (note) => (isGeneral(note) ? "general" : note.match(/^(Link|Tap)/)?.[0]);
   const [links, taps, others] = ["Link", "Tap", undefined].map((wanted) => [...notes].filter((note) => topic(note) === wanted));
   const dead = card("Dead links", "", links.map((note) => html("div", { class: "bad" }, note)));
   const open = card("What this view leaves open", "",
     taps.map((note) => html("div", { class: "warn" }, note)), html("div", { class: "note" }, others.sort().join(" ")));
-  return [...(links.length ? [dead] : []), ...(notes.size > links.length ? [open] : [])];
+  return [...(links.length ? [dead] : []), ...(taps.length + others.length ? [open] : [])];
 }
 
 // What the address asks for, and the view does not do.
@@ -99,7 +107,7 @@ async function show() {
     showHeader(name, sink);
     warnOfAge(sink?.silent_seconds && `the newest data in the sink is ${age(sink.silent_seconds)} old.`);
     hideTip();
-    renew(main, [...(problems.size ? [problemCard()] : []), ...unappliedCards(name), ...noteCards(), ...content]);
+    renew(main, [...(problems.size ? [problemCard()] : []), ...unappliedCards(name), ...noteCards(), ...content, ...footnoteCards()]);
     main.dataset.view = name;
     main.removeAttribute("aria-busy");
     waiting.textContent = `The console has not answered. What is below is from ${askedAt}.`;

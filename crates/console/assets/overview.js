@@ -86,12 +86,12 @@ export async function overview(asked) {
   return [
     ...top,
     html("div", { class: "columns" },
-      html("div", { class: "stack" },
-        card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
-          heatmap(taps, pairs, absent, tap, linkOfPair)),
-        worstPairs(pairs, linkOfPair, routes?.asymmetric_pct == null ? "Unknown." : empty)),
+      card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
+        heatmap(taps, pairs, absent, tap, linkOfPair)),
       html("div", { class: "stack" }, charts)),
-    html("div", { class: "columns" }, worstLinks(links, empty), percentileCard(rtt)),
+    html("div", { class: "columns" },
+      worstPairs(pairs, linkOfPair, routes?.asymmetric_pct == null ? "Unknown." : empty), worstLinks(links, empty)),
+    percentileCard(rtt),
     ...(tap || site ? [html("h1", {}, "At all taps together")] : []),
     rankingCards(worstServers, empty),
   ];
@@ -101,7 +101,7 @@ export async function overview(asked) {
 function tiles({ paths, loss, handshakes }, { routes = {}, resent = {}, rtt = {} }, which) {
   const also = (count, text) => (count ? `; ${compact(count)} ${text}` : "");
   const { asymmetric_pct: asymmetric, asymmetric_min_pct: least, asymmetric_max_pct: most } = routes;
-  const asymmetricNote = least === most ? `of ${compact(routes.symmetric + routes.asymmetric + routes.one_way || 0)}${which || " answered"}`
+  const asymmetricNote = percent(least) === percent(most) ? `of ${compact(routes.symmetric + routes.asymmetric + routes.one_way || 0)}${which || " answered"}`
     : `${least ? `between ${percent(least)} and` : "at most"} ${percent(most)}, given what no tap saw`;
   const leftOut = loss.left_out_packets == null ? share(paths.partial, paths.partial + paths.connections)
     : share(loss.left_out_packets, loss.left_out_packets + loss.packets);

@@ -199,6 +199,9 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
     ] {
         assert!(overview.contains(truth), "{truth}: {overview}");
     }
+    let places = ["Tap west was missing", "<span>Asymmetric", "What passed only"]
+        .map(|text| overview.find(text).unwrap());
+    assert!(places.is_sorted() && !overview.contains("between 0% and"), "{overview}");
     assert!(render(&chromium, &server, "?view=connections&range=15m").await.contains("maybe one_way"));
     assert!(render(&chromium, &server, "?view=health&range=15m").await.contains(">2027-01-15 10:00:30<"));
 
