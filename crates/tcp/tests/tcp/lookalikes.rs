@@ -175,3 +175,35 @@ fn a_sprayed_tap_that_gets_segments_in_pairs_does_not_stay_in_series() {
     let c2s = record(&shifted(&sent, C, -250.0)).c2s;
     assert_eq!((c2s.lost_between_taps, c2s.lost_between), (None, None));
 }
+
+#[test]
+fn a_bare_retransmission_at_another_tap_of_a_layer_is_no_late_copy() {
+    let tail = [
+        data(900.0, 400),
+        data(901.0, 401).at(C),
+        data(902.0, 402).at(C),
+        client(903.0, "A", 41_100, 5_000, 0),
+    ];
+    let again = [data(1_700.0, 402), ack(1_710.0, 403)];
+    assert!(record(&through_layers(&[&tail[..], &again].concat())).partial_reasons.is_empty());
+}
+
+#[test]
+fn a_retransmission_of_its_neighbours_share_fills_no_hole_at_a_tap_of_a_layer() {
+    let resent_at = |ms: f64| {
+        let first = [
+            data(50.0, 0),
+            data(51.0, 1).at(C),
+            data(52.0, 2),
+            data(53.0, 3).at(C),
+            ack(60.0, 1),
+            ack(63.0, 4),
+        ];
+        let sent = after_handshake(
+            first.into_iter().chain([data(ms / 2.0, 4), data(ms - 1.0, 5), data(ms, 2)].map(|own| own.at(C))),
+        );
+        record(&Vec::from_iter(sent.iter().flat_map(|&own| [own, own.routed(own.tap + 4, 1.5)])))
+    };
+    assert_eq!(resent_at(300.0).c2s.unclassified, Some(0));
+    assert!(resent_at(9_000.0).partial_reasons.is_empty(), "it was not held up");
+}

@@ -199,10 +199,11 @@ impl HalfConnection {
         let PlacedSighting { segment, fingerprint, joins, timely, .. } = *sighting;
         let own = &vantages.list[sighting.at];
         // With bare headers, a retransmission or a keep-alive looks like its original.
-        // It is the likelier reading at taps that may share the packets out, and while the receiver asks for those bytes.
+        // It is the likelier reading at a tap that may show only a share of the packets, and while the receiver asks for it.
         let may_be_resent = lacks_id_and_timestamp(segment)
             && (joins
                 || own.missed > 0
+                || segment.seq() != own.stream.next
                 || !vantages.series_score.is_firm()
                 || (context.peer_repeats_ack && context.ack.is_some_and(|ack| segment.end().is_after(ack))));
         let showed_long_ago = |other: &Vantage| {
@@ -341,7 +342,8 @@ impl HalfConnection {
         let segment = sighting.segment;
         // A mirror's copy that has been missed would pass for an overtaken packet. Sprayed taps seem to be in series
         // when they show such copies.
-        let knows_order = !sighting.joins && !vantages.has_duplicates() && !self.has(SeenFlags::SPRAYED);
+        let is_sprayed = self.has(SeenFlags::SPRAYED) || vantages.has_layer(segment.ttl);
+        let knows_order = !sighting.joins && !vantages.has_duplicates() && !is_sprayed;
         let vantage = &mut vantages.list[sighting.at];
         if sighting.joins {
             // A vantage that joins at the start will see every event itself, so it counts from zero. A later
@@ -382,12 +384,15 @@ impl HalfConnection {
         };
         vantage.stream.follow_jump_of(&self.stream, segment);
         let own = vantage.stream.mark_seen(segment, vantage.fingerprint.ip_id, false, &context);
+        self.seen |= SeenFlags::OVERFLOW.only_if(own.unsure);
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
         if SequenceCounters::concerns(segment, &own) {
-            // A hole that is filled after its acknowledgement holds no loss, unless a tap ahead has counted that.
+            // A hole that is filled after its acknowledgement holds no loss, unless a tap ahead has counted that. At a
+            // sprayed tap, the hole was only another tap's share.
             let owes_none =
                 vantage.stream.counters().retransmissions >= self.stream.counters().retransmissions;
-            let ack_is_timely = context.ack_is_timely || (acks_are_timely && own.repeated == 0 && owes_none);
+            let ack_is_timely =
+                context.ack_is_timely || (acks_are_timely && own.repeated == 0 && owes_none && !is_sprayed);
             vantage.stream.count(segment, &own, false, &Context { ack_is_timely, ..context });
             let repeated_before = self.stream.counters().repeated_bytes;
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
@@ -406,10 +411,6 @@ impl HalfConnection {
             ..Observation::default()
         };
         vantages.count_copies(copies, segment.len.saturating_sub(new_bytes));
-        // A layer's vantages skip each other's bytes, so their own holes say nothing.
-        if own.unsure && !vantages.all_see_part_of(&self.stream) {
-            self.seen.insert(SeenFlags::OVERFLOW);
-        }
         // The timing tap's whole layer is timed in pairs.
         let is_of_use = timed || (vantages.list[sighting.at].ttl == self.ttl && vantages.has_layer(self.ttl));
         (if is_of_use { observed } else { Observation::default() }, copies == 0)
