@@ -57,12 +57,19 @@ Fixed:
 - The flood's alert led to a page that could not name its minute. The overview now has a chart of handshakes.
 - The search cut off an IPv6 address, and a link's three rankings ran into each other.
 
-Open:
+Fixed afterwards, with tests, and not tried with real TCP again:
 
-- **A download under way misses a rise on the server's side.** With 50 ms more for half of its life, its mean stayed at 30.7 ms, probably because its client sent nothing to time.
-  The overview's mean was then about 86 ms, under its base of 90. New connections fired the alert.
-- After a tap's gap of 2 to 6 s, the asymmetry of every range that holds it has a lower bound of 0%, and a paragraph of caveats heads the page.
-- The table of connections has the same order of taps for both directions, and its payload includes retransmissions: 21.4 kB for 20 kB.
-- A flood fires two alerts for each tap and two for the total.
-- The fields for a link cut off long names.
-- Wording: `--compare` without `--from` speaks of 1970, and a bad prefix in a table of systems gives "…/8?; write…".
+- The table of connections had the same order of taps for both directions, and its payload included retransmissions: 21.4 kB for 20 kB.
+- A flood fired two alerts for each tap and two for the total. It now fires one.
+- The fields for a link cut off long names. This one was checked only in a screenshot.
+- `--compare` without `--from` spoke of 1970, and a bad prefix in a table of systems gave "…/8?; write…".
+- After a tap's gap, a paragraph of caveats headed the page. It now follows the figures.
+
+Limits:
+
+- **A download under way missed a rise on the server's side.** With 50 ms more for half of its life, its mean stayed at 30.7 ms. New connections fired the alert.
+  Its client sent nothing to time, so only echoes bound that side, and an echo after a pause bounds nothing. In a script, a rise of 50 ms shows as 48, 40 and 0 ms with pauses of 2, 10 and 100 ms,
+  at split taps and in series. The trial's capture was not kept, so that its pacing was the cause is inferred. A delay towards a paused sender changes no header or time at the taps.
+  One from it could be read from the drift of its timestamps, which needs more state for each direction and was not built. The record in plain words now says this.
+- After a tap's gap of 2 to 6 s, the asymmetry of every range that holds it has a lower bound of 0%, since a gap can hide any number of connections. The console now gives only the upper bound then.
+- A record has the order of its taps only where something was lost between them. The tracker knows more, but that needs a new column. The summaries' links do not help: a symmetric route has both directions' links.

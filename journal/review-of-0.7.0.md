@@ -20,7 +20,7 @@ Every removed test was matched with a successor or with code that is gone, and t
 | `the_clocks_of_long_pipes_are_compared_…` | The captures' edges satisfied it | Likewise |
 | `reuse_so_fast_that_…` | It had lost its count of records | 65 records, for 65 connections and for 300 |
 | The floods | None had a real connection go on after the flood | `what_a_connection_sends_after_a_flood_…` |
-| Two planted bugs | Their edits had stopped applying by 0.6.0 | They apply. One is caught in 36 of 100 seeds. "One node may give up a tap" is caught by three unit tests but by none of 300 seeds, so `planted-bugs.sh` fails |
+| Two planted bugs | Their edits had stopped applying by 0.6.0 | They apply. One is caught in 36 of 100 seeds. "One node may give up a tap" is caught by three unit tests but by none of 300 seeds, so `planted-bugs.sh` failed. A node is fenced long before it votes, so a scenario with a `failure-timeout` over `max-lag` now catches it |
 
 The stricter tests pass with no change to the product. Four loosenings stand:
 - The accuracy gate does not limit the records that are left out as `unwatched`. With `--complete` there are none.
@@ -38,7 +38,7 @@ No lost data or wrong whole record was found in the replay of old commands, in p
 **Fixed.** An only voter did not start if its file's sink had been changed before `admin move-sink`, and that command needs it to run. It now reads the marks at its log's sink if its file's
 lacks its own. `the_only_voter_starts_with_a_file_that_is_ahead_…` failed before. The price: an old disk from before a move passes while the new sink is away, if the old one is still there and the file names no later voter.
 
-**Reworded.** If the voter of two nodes comes back on an old disk, the other stops. It advised discarding its log, which loses commits, and now advises copying that to the voter. The voter still does not wait for it.
+**Reworded.** If the voter of two nodes comes back on an old disk, the other stops. It advised discarding its log, which loses commits, and now advises copying that to the voter. The voter has since been made to [wait for it](seats-in-the-log.md).
 
 **Open, by reading.**
 - A real connection of over 100,000 sightings a second that passes a bound counts as a flood. It was partial already, but its counts become null, its end is not seen, and each pause of 250 ms begins another marked record.

@@ -30,6 +30,11 @@ Real TCP is 16 paced uploads through a TUN relay between two taps.
 `AsymmetryChanged` has fired only under promtool. After the 45 s gap, the two taps and the total were not whole (the total for 13 minutes), since
 over a tenth of their packets were still left out. Their links kept their loss ratios.
 
+That was traced with `carrier,taps=8,pps=10k,duration=480s`, with 45 s cut from two taps. A connection that went on through the gap came back with numbers far from its dormant ones,
+and was opened as `ambiguous`. Bookings judge gaps by period, but that mark holds for life. Such a record is no longer `ambiguous` if its own tap has had a gap, which marks it anyway.
+The packets left out in the six minutes after the gap fell from 57,753, 39,869, 39,776, 39,148, 32,763 and 27,127 to 15,658 and then none.
+Letting later periods ignore `ambiguous` was rejected: its other causes do spoil later counts.
+
 `analyze` on `carrier,taps=140,pps=60k,packets=30,duration=150s`:
 - `--established` equals DuckDB on the records in connections, packets, bytes and retransmissions. It has 14,874 asymmetric connections for 14,876.
 - CPU, alternately on a busy machine: 12.8, 13.1 and 12.4 s before, and 11.9, 13.0 and 13.1 s after. `bench` was not run.
