@@ -42,8 +42,8 @@ pub static READ_TABLES: LazyLock<Box<ReadTables>> = LazyLock::new(|| {
 pub struct ReadTable<const N: usize> {
     /// By number. Only narrow symbols have one.
     layouts: [Layout<N>; NUMBERS],
-    /// By a symbol's number and a kind of shape: where the next packet's context begins in `entries`.
-    contexts: [[u16; shape::KINDS]; NUMBERS],
+    /// By a kind of shape and a symbol's number: where the next packet's context begins in `entries`.
+    contexts: [[u16; NUMBERS]; shape::KINDS],
     /// By a shape's number.
     kinds: [u8; NUMBERS],
     /// By context and the stream's next bits: the [`Symbol`]. Unless it is listed and narrow, it counts as having
@@ -103,7 +103,7 @@ impl<const N: usize> ReadTable<N> {
     /// That of `bits`, in the context that follows from the `previous` symbol and a `kind` of shape.
     #[inline(always)]
     fn entry(&self, previous: Symbol, kind: usize, bits: u64) -> Symbol {
-        let context = self.contexts[previous.number()][kind % shape::KINDS];
+        let context = self.contexts[kind % shape::KINDS][previous.number()];
         Symbol(self.entries[usize::from(context) | low_bits(bits, longest_word(N)) as usize].into())
     }
 
@@ -163,8 +163,8 @@ impl<const N: usize> ReadTable<N> {
                 self.layouts[number] = layout(&classes(fields, symbol));
             }
         }
-        for (contexts, next) in self.contexts.iter_mut().zip(&model.next) {
-            *contexts = next.map(|context| u16::from(context) << longest_word(N));
+        for (kind, contexts) in self.contexts.iter_mut().enumerate() {
+            *contexts = std::array::from_fn(|number| u16::from(model.next[number][kind]) << longest_word(N));
         }
         for (context, code) in model.codes.iter().enumerate() {
             for &Word { number, bits, len } in code {
