@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 
 use crosstap_packet::{FlowKey, TapId};
-use crosstap_record::Bare;
+use crosstap_record::{Bare, BareShape, Taps};
 
 use crate::layout::minute_of;
 
@@ -16,18 +16,21 @@ const MAX_BYTES: usize = 2 << 20;
 pub struct Batches {
     places: foldhash::HashMap<Kind, u32>,
     batches: Vec<Batch>,
+    /// Numbers the lists of missing taps from one on. Zero stands for none.
+    missing: foldhash::HashMap<Taps, usize>,
     /// That of the latest row, which the next one often shares.
     latest: Option<(Kind, usize)>,
     memory_bytes: usize,
     sorter: Sorter,
 }
 
-/// The shape's number with the IP version, and the minute.
-type Kind = (u128, u64);
+/// The shape's number with the IP version, the minute, and the number of the missing taps.
+type Kind = (u128, u64, usize);
 
 #[derive(Default)]
 struct Batch {
     rows: Vec<Bare>,
+    missing_taps: Taps,
     /// Stands for the rows that have left.
     like: Option<Bare>,
     /// How many of those had each [`Route`], and the least of their RTTs.
@@ -40,19 +43,23 @@ type Route = [TapId; 8];
 /// Takes what leaves the batches.
 pub trait Taker {
     /// Rows of one shape, IP version and minute.
-    fn rows(&mut self, rows: &[Bare]);
+    fn rows(&mut self, rows: &[Bare], missing_taps: &Taps);
     /// Later, for every route among them: a row that has the least RTT, and their number. Its endpoints are any row's.
-    fn route(&mut self, like: &Bare, connections: u32);
+    fn route(&mut self, like: &Bare, connections: u32, missing_taps: &Taps);
 }
 
 impl Batches {
-    pub fn push(&mut self, rows: &[Bare], taker: &mut impl Taker) {
+    pub fn push(&mut self, rows: &[Bare], missing_taps: &[TapId], taker: &mut impl Taker) {
+        let new = self.missing.len() + 1;
+        let missing =
+            if missing_taps.is_empty() { 0 } else { *self.missing.entry(missing_taps.into()).or_insert(new) };
         for row in rows {
             let is_v6 = matches!(row.key, FlowKey::V6(_));
-            let kind = (row.shape.number() | u128::from(is_v6) << 120, minute_of(row.last_seen_us()));
+            let kind =
+                (row.shape.number() | u128::from(is_v6) << 120, minute_of(row.last_seen_us()), missing);
             let place = match self.latest {
                 Some((latest, place)) if latest == kind => place,
-                _ => self.find(kind),
+                _ => self.find(kind, missing_taps),
             };
             let batch = &mut self.batches[place];
             if batch.rows.len() == batch.rows.capacity() {
@@ -71,12 +78,13 @@ impl Batches {
     }
 
     #[inline]
-    fn find(&mut self, kind: Kind) -> usize {
+    fn find(&mut self, kind: Kind, missing_taps: &[TapId]) -> usize {
         let place = match self.places.entry(kind) {
             Entry::Occupied(known) => *known.get() as usize,
             Entry::Vacant(new) => {
                 new.insert(self.batches.len() as u32);
-                self.batches.push(Batch::default());
+                self.batches.push(Batch { missing_taps: missing_taps.into(), ..Batch::default() });
+                self.memory_bytes += 2 * size_of_val(missing_taps);
                 self.batches.len() - 1
             }
         };
@@ -94,7 +102,7 @@ impl Batches {
             for (route, (connections, rtt_us)) in sorted(batch.routes) {
                 let [a, b, c, d, e, f, g, h]: Route = std::array::from_fn(|at| (route >> (16 * at)) as TapId);
                 (like.taps, like.rtt_taps, like.server_rtt_us) = ([[a, b, c], [d, e, f]], [g, h], rtt_us);
-                taker.route(&like, connections);
+                taker.route(&like, connections, &batch.missing_taps);
             }
         }
         self.sorter = Sorter::default();
@@ -111,10 +119,11 @@ impl Batch {
     #[inline(never)]
     fn flush(&mut self, sorter: &mut Sorter, taker: &mut impl Taker) {
         let Some(&first) = self.rows.first() else { return };
-        taker.rows(sorter.by_isn(&self.rows));
+        taker.rows(sorter.by_isn(&self.rows), &self.missing_taps);
         self.like = Some(first);
-        // Such a row adds nothing to the summaries.
-        if !(first.shape.is_booked && first.shape.rtt_mixes_clocks != Some(true)) {
+        let BareShape { is_booked, rtt_mixes_clocks, .. } = first.shape;
+        // Any other row adds nothing to the summaries.
+        if !is_booked || rtt_mixes_clocks == Some(true) || !self.missing_taps.is_empty() {
             for row in &self.rows {
                 let ([[a, b, c], [d, e, f]], [g, h]) = (row.taps, row.rtt_taps);
                 let route: Route = [a, b, c, d, e, f, g, h];

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, Output, Record, RecordBatch};
+use crosstap_record::{Bare, Booking, LinkBooking, Output, Record, RecordBatch, Taps};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{Batches, Taker};
@@ -113,13 +113,18 @@ impl Exporter {
 impl Output for Exporter {
     fn write(&mut self, batch: &RecordBatch) {
         // Narrow rows may wait for the cut, where a panic would end the process and not just stop a shard.
-        let highest = batch.narrow().iter().map(|row| {
-            row.taps.as_flattened().iter().chain(&row.rtt_taps).fold(0, |most, &tap| tap.max(most))
-        });
-        highest.max().inspect(|&tap| _ = self.writer.labels.name_ids(tap));
-        self.batches.push(batch.narrow(), &mut self.writer);
+        for (rows, missing_taps) in batch.narrow_runs() {
+            let highest = rows.iter().map(|row| {
+                row.taps.as_flattened().iter().chain(&row.rtt_taps).fold(0, |most, &tap| tap.max(most))
+            });
+            highest
+                .chain(missing_taps.iter().copied())
+                .max()
+                .inspect(|&tap| _ = self.writer.labels.name_ids(tap));
+            self.batches.push(rows, missing_taps, &mut self.writer);
+        }
         for record in batch.wide() {
-            self.writer.summariser.note_record(record, &self.writer.labels);
+            self.writer.summariser.note_record(record, 1, &self.writer.labels);
             self.writer.write_like(record, |builder, labels, scratch| builder.push(record, labels, scratch));
         }
     }
@@ -154,10 +159,10 @@ impl Writer {
 }
 
 impl Taker for Writer {
-    fn rows(&mut self, mut rows: &[Bare]) {
-        let like = rows[0].record();
+    fn rows(&mut self, mut rows: &[Bare], missing_taps: &Taps) {
+        let like = rows[0].record(missing_taps.clone());
         self.summariser.book_bare_endpoints(&like, rows, &self.labels);
-        while !rows.is_empty() {
+        while rows.first().is_some_and(|row| !row.shape.is_only_booking) {
             let written = self.write_like(&like, |builder, labels, scratch| {
                 builder.push_narrow(&like, rows, labels, scratch)
             });
@@ -165,8 +170,8 @@ impl Taker for Writer {
         }
     }
 
-    fn route(&mut self, like: &Bare, connections: u32) {
-        self.summariser.book_bare_taps(like, connections, &self.labels);
+    fn route(&mut self, like: &Bare, connections: u32, missing_taps: &Taps) {
+        self.summariser.book_bare_taps(like, &like.record(missing_taps.clone()), connections, &self.labels);
     }
 }
 

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 
 use crosstap_packet::{FlowKey, Side, TapId};
 
-use crate::{Booking, Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps};
+use crate::{Booking, Direction, Ending, Handshake, PartialReasons, PartialScope, Path, Record, Taps};
 
 /// Pairs are client, then server.
 #[derive(Clone, Copy, Debug)]
@@ -34,10 +34,12 @@ pub struct BareShape {
     pub path: Path,
     /// `None` unless the answer is timed.
     pub rtt_mixes_clocks: Option<bool>,
-    /// The only reason for which it can be partial. Its booking is not.
-    pub is_after_gap: bool,
-    /// If not, all of it is to be booked in the minute of its last packet.
+    pub partial_reasons: PartialReasons,
+    /// If so, the row stands for no record.
+    pub is_only_booking: bool,
+    /// If not, all of it is to be booked in the minute of its last packet, with this scope.
     pub is_booked: bool,
+    pub scope: Option<PartialScope>,
     pub sides: [BareSide; 2],
 }
 
@@ -50,18 +52,24 @@ pub struct BareSide {
 }
 
 impl BareShape {
-    #[inline]
-    pub fn partial_reasons(&self) -> PartialReasons {
-        PartialReasons(u16::from(self.is_after_gap) << PartialReason::AfterGap as u8)
-    }
-
-    /// Equal only for equal shapes. The two highest bytes are zero.
+    /// Equal only for equal shapes. The highest byte is zero.
     #[inline(always)]
     pub fn number(&self) -> u128 {
-        let BareShape { handshake, ending, path, rtt_mixes_clocks, is_after_gap, is_booked, sides } = *self;
-        let rtt = rtt_mixes_clocks.map_or(2, u8::from);
-        let kind =
-            [handshake as u8, ending as u8, path as u8, rtt, is_after_gap.into(), is_booked.into(), 0, 0];
+        let BareShape {
+            handshake,
+            ending,
+            path,
+            rtt_mixes_clocks,
+            partial_reasons,
+            is_only_booking,
+            is_booked,
+            scope,
+            sides,
+        } = *self;
+        let (rtt, scope) = (rtt_mixes_clocks.map_or(2, u8::from), scope.map_or(0, |scope| 1 + scope as u8));
+        let flags = u8::from(is_only_booking) | u8::from(is_booked) << 1 | rtt << 2 | scope << 4;
+        let [low_reasons, high_reasons] = partial_reasons.0.to_le_bytes();
+        let kind = [handshake as u8, ending as u8, path as u8, flags, low_reasons, high_reasons, 0, 0];
         let [client, server] = sides.map(|BareSide { sightings, packets, retransmissions, taps }| {
             u32::from_le_bytes([sightings, packets, retransmissions, taps])
         });
@@ -85,8 +93,22 @@ impl Bare {
         self.first_seen_us + u64::from(self.span_us)
     }
 
+    /// The same as [`Record::partial_scope_under`].
+    #[inline(always)]
+    pub fn partial_scope_under(
+        &self,
+        reasons: PartialReasons,
+        missing_taps: &[TapId],
+    ) -> Option<PartialScope> {
+        let taps = |at: usize| self.taps[at].into_iter().take(self.shape.sides[at].taps.into());
+        reasons.scope(|| {
+            reasons.names_gaps() && taps(0).chain(taps(1)).any(|tap| missing_taps.binary_search(&tap).is_ok())
+        })
+    }
+
+    /// The `missing_taps` are those of its run in a [`RecordBatch`](crate::RecordBatch).
     #[inline]
-    pub fn record(&self) -> Record {
+    pub fn record(&self, missing_taps: Taps) -> Record {
         let BareShape { handshake, ending, path, rtt_mixes_clocks, .. } = self.shape;
         Record {
             client: self.client().into(),
@@ -98,9 +120,9 @@ impl Bare {
             handshake,
             ending,
             path,
-            partial_reasons: self.shape.partial_reasons(),
+            partial_reasons: self.shape.partial_reasons,
             resumed_from_us: None,
-            missing_taps: Taps::new(),
+            missing_taps,
             handshake_rtt_us: None,
             rtt_min_us: None,
             rtt_mean_us: None,
@@ -118,7 +140,7 @@ impl Bare {
 
     /// What it has yet to book. `record` is its own.
     pub fn booking<'a>(&self, record: &'a Record) -> Option<Booking<'a>> {
-        (!self.shape.is_booked).then(|| Booking { scope: None, ..Booking::of(record) })
+        (!self.shape.is_booked).then(|| Booking { scope: self.shape.scope, ..Booking::of(record) })
     }
 
     #[inline(always)]

@@ -1,6 +1,8 @@
 //! How records and bookings leave a tracker.
 
-use crate::{Bare, Booking, Ending, LinkBooking, PartialReasons, Record};
+use crosstap_packet::TapId;
+
+use crate::{Bare, Booking, Ending, LinkBooking, PartialReasons, Record, Taps};
 
 /// A full batch has so many rows of one form. They are still in the cache when they are written.
 const WIDE_ROWS: usize = 16;
@@ -11,6 +13,10 @@ const NARROW_ROWS: usize = 128;
 pub struct RecordBatch {
     wide: Vec<Record>,
     narrow: Vec<Bare>,
+    /// Where each run of narrow rows begins, and the taps that they miss. Those before the first miss none.
+    runs: Vec<(usize, Taps)>,
+    /// The narrow rows that stand only for bookings.
+    bookings: Vec<Bare>,
 }
 
 /// When and how a record closed. That is all that counters need.
@@ -31,9 +37,16 @@ impl RecordBatch {
         self.wide.push(record);
     }
 
-    /// Adds a row, which stands for its booking too unless its shape [says otherwise](crate::BareShape::is_booked).
+    /// Adds a row, which stands for its record and its booking unless its [shape](crate::BareShape) says otherwise.
     #[inline(always)]
-    pub fn push_narrow(&mut self, row: Bare) {
+    pub fn push_narrow(&mut self, row: Bare, missing_taps: &[TapId]) {
+        if row.shape.is_only_booking {
+            return self.bookings.extend((!row.shape.is_booked).then_some(row));
+        }
+        let latest = self.runs.last().map_or(&[][..], |(_, taps)| taps);
+        if !(latest.is_empty() && missing_taps.is_empty()) && latest != missing_taps {
+            self.runs.push((self.narrow.len(), Taps::from_slice(missing_taps)));
+        }
         if self.narrow.len() == self.narrow.capacity() {
             self.narrow.reserve(NARROW_ROWS);
         }
@@ -42,39 +55,59 @@ impl RecordBatch {
 
     pub fn append(&mut self, other: &RecordBatch) {
         self.wide.extend_from_slice(&other.wide);
-        self.narrow.extend_from_slice(&other.narrow);
+        for (rows, missing_taps) in other.narrow_runs() {
+            rows.iter().for_each(|&row| self.push_narrow(row, missing_taps));
+        }
     }
 
     pub fn clear(&mut self) {
         self.wide.clear();
         self.narrow.clear();
+        self.runs.clear();
+        self.bookings.clear();
     }
 
+    /// How many records it has.
     pub fn len(&self) -> usize {
         self.wide.len() + self.narrow.len()
     }
 
+    /// Whether it has neither records nor bookings.
     pub fn is_empty(&self) -> bool {
-        self.len() == 0
+        self.len() == 0 && self.bookings.is_empty()
     }
 
     /// Whether it is time to write it. It can take more all the same.
     #[inline(always)]
     pub fn is_full(&self) -> bool {
-        self.narrow.len() >= NARROW_ROWS || self.wide.len() >= WIDE_ROWS
+        self.narrow.len() + self.bookings.len() >= NARROW_ROWS || self.wide.len() >= WIDE_ROWS
     }
 
     pub fn wide(&self) -> &[Record] {
         &self.wide
     }
 
+    /// The narrow rows that stand for records.
     pub fn narrow(&self) -> &[Bare] {
         &self.narrow
     }
 
+    /// All narrow rows, in runs that miss the same taps. Some may be empty.
+    pub fn narrow_runs(&self) -> impl Iterator<Item = (&[Bare], &[TapId])> {
+        let runs = self.runs.iter().map(|(start, taps)| (*start, &taps[..]));
+        let ends = runs.clone().map(|(start, _)| start).chain([self.narrow.len()]);
+        let records = [(0, &[][..])].into_iter().chain(runs).zip(ends);
+        records
+            .map(|((start, taps), end)| (&self.narrow[start..end], taps))
+            .chain([(&self.bookings[..], &[][..])])
+    }
+
     /// The records of all rows.
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        self.narrow.iter().map(Bare::record).chain(self.wide.iter().cloned())
+        let narrow = self.narrow_runs().flat_map(|(rows, taps)| {
+            rows.iter().filter(|row| !row.shape.is_only_booking).map(move |row| row.record(taps.into()))
+        });
+        narrow.chain(self.wide.iter().cloned())
     }
 
     /// Those of all rows, without building their records.
@@ -83,7 +116,7 @@ impl RecordBatch {
         let narrow = self.narrow.iter().map(|row| Closing {
             last_seen_us: row.last_seen_us(),
             ending: row.shape.ending,
-            partial_reasons: row.shape.partial_reasons(),
+            partial_reasons: row.shape.partial_reasons,
         });
         narrow.chain(self.wide.iter().map(|&Record { last_seen_us, ending, partial_reasons, .. }| Closing {
             last_seen_us,
@@ -94,15 +127,15 @@ impl RecordBatch {
 
     /// Gives `book` the bookings that the narrow rows stand for, one by one.
     pub fn book_narrow(&self, mut book: impl FnMut(&Booking)) {
-        for row in &self.narrow {
-            row.booking(&row.record()).inspect(&mut book);
+        for row in self.narrow.iter().chain(&self.bookings) {
+            row.booking(&row.record(Taps::new())).inspect(&mut book);
         }
     }
 }
 
 impl FromIterator<Record> for RecordBatch {
     fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> RecordBatch {
-        RecordBatch { wide: Vec::from_iter(records), narrow: Vec::new() }
+        RecordBatch { wide: Vec::from_iter(records), ..RecordBatch::default() }
     }
 }
 

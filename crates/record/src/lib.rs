@@ -68,23 +68,10 @@ impl Record {
         reasons: PartialReasons,
         missing_taps: &[TapId],
     ) -> Option<PartialScope> {
-        if reasons.is_empty() {
-            return None;
-        }
         let is_missing = |tap| missing_taps.binary_search(tap).is_ok();
-        let spares_counts = |reason| {
-            use PartialReason::{AfterGap, SkippedTunnel, TapBehind, TapGap, Unwatched};
-            matches!(reason, TapGap | TapBehind | AfterGap | Unwatched | SkippedTunnel)
-        };
-        let touches_counts = !reasons.iter().all(spares_counts)
-            || (self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing)
-                && (reasons.names_gaps() || self.lacks_bytes()));
-        Some(if touches_counts {
-            PartialScope::OwnTaps
-        } else if reasons.contains(PartialReason::AfterGap) {
-            PartialScope::Origin
-        } else {
-            PartialScope::OtherTaps
+        reasons.scope(|| {
+            self.c2s.taps.iter().chain(&self.s2c.taps).any(is_missing)
+                && (reasons.names_gaps() || self.lacks_bytes())
         })
     }
 
@@ -258,6 +245,23 @@ impl PartialReasons {
     /// Whether some of a record's `missing_taps` are known to have been missing, and not merely unwatched.
     pub fn names_gaps(self) -> bool {
         self.contains(PartialReason::TapGap) || self.contains(PartialReason::TapBehind)
+    }
+
+    /// The scope of a record that has them. `misses_own_tap` says whether a tap that saw it lacked some of its packets.
+    #[inline(always)]
+    fn scope(self, misses_own_tap: impl FnOnce() -> bool) -> Option<PartialScope> {
+        use PartialReason::{AfterGap, SkippedTunnel, TapBehind, TapGap, Unwatched};
+        let sparing_counts = [TapGap, TapBehind, AfterGap, Unwatched, SkippedTunnel];
+        let others = sparing_counts.into_iter().fold(self.0, |rest, reason| rest & !(1 << reason as u8));
+        if self.is_empty() {
+            None
+        } else if others != 0 || misses_own_tap() {
+            Some(PartialScope::OwnTaps)
+        } else if self.contains(AfterGap) {
+            Some(PartialScope::Origin)
+        } else {
+            Some(PartialScope::OtherTaps)
+        }
     }
 
     pub fn is_empty(self) -> bool {

@@ -39,6 +39,13 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
         self.reasons.counted() == Counted::No || self.conn.baseline().is_some()
     }
 
+    /// For a compact entry: whether one booking will hold its count and all its traffic.
+    #[inline(always)]
+    pub fn books_all_at_once(&self) -> bool {
+        self.reasons.counted() == Counted::No
+            && self.conn.first_seen_us() / MINUTE_US == self.conn.last_seen_us() / MINUTE_US
+    }
+
     /// No packet that has yet to be booked or counted is earlier than this.
     #[inline]
     pub fn unbooked_since_us(&self) -> Option<u64> {

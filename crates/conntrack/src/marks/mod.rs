@@ -13,7 +13,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_record::{PartialReason, PartialReasons, PartialScope, Path, Record, Taps};
+use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record, Taps};
 
 use self::outages::{FeedOutages, Outage};
 use self::skipped_tunnels::SkippedTunnels;
@@ -72,12 +72,25 @@ impl Marks {
         self.outages.during(time.resumable_since_us(now_us)..now_us).1.contains(&tap)
     }
 
-    /// Whether `window` gives no mark to a first piece that has this `path`, and these first and last packets.
+    /// What [`mark`](Self::mark) and [`scope`](Self::scope) do, for a bare connection that only outages can mark. Returns
+    /// its missing taps, or `None` for any other connection.
     #[inline(always)]
-    pub fn is_clear(&mut self, window: &Range<u64>, seen_us: (u64, u64), path: impl Fn() -> Path) -> bool {
-        !self.outages.overlap(window.clone())
-            && !self.tunnels.touch(window, &path)
-            && !self.unwatched.touches(|| Exposure::new(path(), seen_us, window.clone()))
+    pub fn mark_bare(&mut self, bare: &mut Bare, until_us: u64, time: &Timeline) -> Option<&[TapId]> {
+        let (path, seen_us) = (bare.shape.path, (bare.first_seen_us, bare.last_seen_us()));
+        let window = time.silent_before_us(bare.first_seen_us)..until_us;
+        if self.tunnels.touch(&window, || path)
+            || self.unwatched.touches(|| Exposure::new(path, seen_us, window.clone()))
+        {
+            return None;
+        }
+        let is_after_gap = self.may_hide_tries(bare.first_seen_us, window.clone(), time);
+        let (of_outages, gaps) = self.outages.during(window);
+        bare.shape.partial_reasons.0 |= of_outages.0;
+        bare.shape.scope = bare.partial_scope_under(bare.shape.partial_reasons, gaps);
+        if is_after_gap {
+            bare.shape.partial_reasons.insert(PartialReason::AfterGap);
+        }
+        Some(gaps)
     }
 
     /// Whether an outage before `window`, or a capture's late start, may have hidden earlier tries of a handshake.

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use crosstap_packet::FlowKey;
-use crosstap_record::{PartialReason, PartialReasons, PartialScope, Record};
+use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
 
 use crate::cpu::prefetch_bytes;
@@ -33,6 +33,16 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
 }
 
 impl<const N: usize> Entry<N, Compact> {
+    /// Its record as a narrow row, unless it carries a reason to be partial.
+    #[inline(always)]
+    pub fn bare(&self, rules: &Rules) -> Option<Bare> {
+        if self.reasons.get().is_empty() {
+            Some({ self.conn.0 }.bare(&flow_key(&self.key), rules))
+        } else {
+            None
+        }
+    }
+
     /// A brief connection is alone on its key, and carries no mark.
     #[inline(always)]
     pub fn of_brief(key: &[u8; N], half_open: HalfOpen) -> Self {

@@ -1,17 +1,16 @@
 //! Takes closed connections out of the tables.
 //!
 //! Most are bare, and go straight into a narrow row. That short cut is only for those of which
-//! [`TrackerState::close`] would do nothing but export the record, and book all of it or none.
+//! [`TrackerState::close`] would do nothing but export the whole record or none, book all of it or none, and note an eviction.
 
 use crosstap_record::PartialReason;
 use crosstap_tcp::{HalfOpen, may_retry_late};
 
 use super::outlet::Emit;
 use super::state::TrackerState;
-use crate::booking::lines::MINUTE_US;
 use crate::cpu::prefetch;
 use crate::event::CloseCause;
-use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, flow_key, only_reason};
+use crate::table::entry::{Compact, Counted, Entry, only_reason};
 use crate::table::paged::Due;
 use crate::table::{Moved, Store, Tables, in_table, is_compact};
 
@@ -19,9 +18,17 @@ impl<const N: usize> Store<N> {
     /// Exports a connection's record and forgets it.
     #[inline]
     pub fn close(&mut self, slot: u32, cause: CloseCause, state: &mut TrackerState, out: Emit) -> Moved {
+        in_table!(&self.tables, slot, |table| {
+            let entry = table.get(slot);
+            state.close(entry, state.hasher.hash(&entry.key), cause, out)
+        });
+        self.remove_closed(slot, cause, state)
+    }
+
+    #[inline]
+    fn remove_closed(&mut self, slot: u32, cause: CloseCause, state: &mut TrackerState) -> Moved {
         let key = *self.tables.key(slot);
         let hash = state.hasher.hash(&key);
-        in_table!(&self.tables, slot, |table| state.close(table.get(slot), hash, cause, out));
         let moved = self.remove(hash, slot, &state.hasher);
         if cause == CloseCause::Evicted {
             // Its later packets may join any other connection on its key.
@@ -58,7 +65,7 @@ impl<const N: usize> Store<N> {
                 self.prefetch_index(state.hasher.hash(&table.get(table.next_slot() - LOOK_AHEAD as u32).key));
             });
             if is_compact(slot) && state.close_if_plain(self.tables.compact.get(slot), cause, out) {
-                self.remove(state.hasher.hash(self.tables.key(slot)), slot, &state.hasher);
+                self.remove_closed(slot, cause, state);
             } else {
                 self.close(slot, cause, state, out);
             }
@@ -86,8 +93,9 @@ impl<const N: usize> Store<N> {
                 HalfOpen::last_seen_us,
                 #[inline(always)]
                 |key, half_open| {
-                    if !state.export_if_plain(key, half_open, EarlyReasons::default(), cause, out) {
-                        state.close(&Entry::of_brief(key, half_open), state.hasher.hash(key), cause, out);
+                    let entry = Entry::of_brief(key, half_open);
+                    if !state.export_if_plain(&entry, cause, out) {
+                        state.close(&{ entry }, state.hasher.hash(key), cause, out);
                     }
                 },
             );
@@ -105,43 +113,46 @@ impl TrackerState {
         cause: CloseCause,
         out: Emit,
     ) -> bool {
-        let is_plain = self.export_if_plain(&entry.key, entry.conn.0, entry.reasons, cause, out);
+        let is_plain = self.export_if_plain(entry, cause, out);
         if is_plain {
             self.note_removal(entry);
         }
         is_plain
     }
 
-    /// The same for an entry's parts. It notes no removal.
+    /// The same, but it notes no removal.
     #[inline(always)]
     fn export_if_plain<const N: usize>(
         &mut self,
-        key: &[u8; N],
-        half_open: HalfOpen,
-        reasons: EarlyReasons,
+        entry: &Entry<N, Compact>,
         cause: CloseCause,
         out: Emit,
     ) -> bool {
         let TrackerState { time, marks, early, .. } = self;
-        let (first_us, last_us) = (half_open.first_seen_us(), half_open.last_seen_us());
-        let window = time.silent_before_us(first_us)..cause.closed_us(last_us, time);
-        let is_booked = reasons.counted() == Counted::AsAttempt(None);
-        let path = || half_open.bare(&flow_key(key), time.rules()).shape.path;
-        let is_plain = matches!(cause, CloseCause::Idle | CloseCause::EndOfFeed)
-            && reasons.get().is_empty()
-            && (is_booked || reasons.counted() == Counted::No && first_us / MINUTE_US == last_us / MINUTE_US)
-            && !may_retry_late(last_us - first_us, time.rules())
-            && early.is_clear_of(last_us)
-            && marks.is_clear(&window, (first_us, last_us), path);
-        if is_plain {
-            let is_after_gap = marks.may_hide_tries(first_us, window, time);
-            let mut bare = half_open.bare(&flow_key(key), time.rules());
-            let shape = &mut bare.shape;
-            (shape.ending, shape.is_after_gap, shape.is_booked) =
-                (cause.ending(shape.ending), is_after_gap, is_booked);
-            out.push_narrow(bare);
+        let Some(mut bare) = entry.bare(time.rules()) else { return false };
+        let last_us = bare.last_seen_us();
+        if may_retry_late(bare.span_us.into(), time.rules()) || early.has_piece(entry) {
+            return false;
         }
-        is_plain
+        if cause == CloseCause::Evicted {
+            bare.shape.partial_reasons.insert(PartialReason::Evicted);
+        }
+        let Some(missing_taps) = marks.mark_bare(&mut bare, cause.closed_us(last_us, time), time) else {
+            return false;
+        };
+        let is_booked =
+            [Counted::Finally, Counted::AsAttempt(bare.shape.scope)].contains(&entry.reasons.counted());
+        if !is_booked && !entry.books_all_at_once() {
+            return false;
+        }
+        let shape = &mut bare.shape;
+        (shape.ending, shape.is_booked, shape.is_only_booking) =
+            (cause.ending(shape.ending), is_booked, early.has_exported(last_us));
+        out.push_narrow(bare, missing_taps);
+        if cause == CloseCause::Evicted {
+            self.note_eviction(self.hasher.hash(&entry.key), last_us);
+        }
+        true
     }
 }
 
@@ -156,6 +167,7 @@ mod tests {
     use super::*;
     use crate::schedule::timeline::Timeline;
     use crate::table::hash::KeyHasher;
+    use crate::table::paged::Table;
     use crate::track::outlet::Outlet;
 
     const START_US: u64 = 6_000 * SECOND;
@@ -201,7 +213,7 @@ mod tests {
     }
 
     /// `None` if the short cut is wanted, and does not apply.
-    fn close_one(seed: u64, is_short_cut: bool) -> Option<(Seen, usize)> {
+    fn close_one(seed: u64, is_short_cut: bool) -> Option<(Seen, usize, u64)> {
         let rng = &mut StdRng::seed_from_u64(seed);
         let rules = Rules {
             idle_timeout_us: [4, 18].choose(rng).unwrap() * SECOND,
@@ -216,26 +228,43 @@ mod tests {
         let mut state =
             TrackerState::new(Timeline::at(rules.into(), now_us, now_us), KeyHasher::new([0; 16]));
         let gap_us = now_us + 30 * SECOND - MILLISECOND * rng.random_range(0..200_000);
-        match rng.random_range(0..3) {
+        match rng.random_range(0..4) {
+            3 => state.marks.declare_outage(
+                rng.random_ratio(9, 10).then(|| rng.random_range(0..8)),
+                now_us - 1..now_us,
+                &state.time,
+            ),
             0 => {
                 state.marks.declare_outage(Some(rng.random_range(0..5)), gap_us..gap_us + SECOND, &state.time)
             }
             1 => state.marks.declare_skipped_tunnels(gap_us..gap_us + SECOND, &state.time),
             _ => {}
         }
-        let (cause, mut seen) =
-            (*[CloseCause::Idle, CloseCause::EndOfFeed].choose(rng).unwrap(), Seen::default());
+        let (cause, mut seen) = (
+            *[CloseCause::Idle, CloseCause::EndOfFeed, CloseCause::Evicted].choose(rng).unwrap(),
+            Seen::default(),
+        );
         let is_closed = Outlet::with(&mut seen, |out| {
-            if rng.random_ratio(1, 3) {
-                state.bookkeeper(out).book_all(&mut entry, now_us);
+            let due @ [exports, _] = [(); 2].map(|()| rng.random_ratio(1, 3));
+            state.early.begin_export(&[rng.random_range(0..8)], &state.time);
+            if is_short_cut {
+                let Some(counted) = state.export_narrow(&entry, due, out) else { return false };
+                entry.reasons.set_counted(counted);
+            } else {
+                let mut table = Table::default();
+                table.push(entry);
+                state.export_wide(&mut table, 0, due, out);
+                entry = table.swap_remove(0);
             }
+            state.early.end_export(if exports { now_us } else { 0 });
             if is_short_cut {
                 return state.close_if_plain(&entry, cause, out);
             }
             state.close(&entry, state.hasher.hash(&entry.key), cause, out);
             true
         });
-        is_closed.then(|| (seen, state.dormant.len()))
+        seen.bookings.sort();
+        is_closed.then(|| (seen, state.dormant.len(), state.evicted))
     }
 
     #[test]

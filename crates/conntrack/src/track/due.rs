@@ -1,13 +1,19 @@
 //! Exports and books the connections that can wait no longer for a tap. See [`crate::marks::early`].
 
 use crosstap_packet::TapId;
-use crosstap_record::Output;
+use crosstap_record::{BareShape, Output, PartialReason, PartialReasons};
 
 use super::outlet::{Emit, Outlet};
 use super::state::TrackerState;
 use super::tracker::Tracker;
-use crate::table::entry::{Compact, Full};
-use crate::table::{Store, Stored};
+use crate::cpu::prefetch;
+use crate::table::Store;
+use crate::table::entry::{Compact, Counted, Entry, Full, Tracked};
+use crate::table::paged::Table;
+
+/// How many full entries ahead the scan fetches one, and the heap of one that is due.
+const ENTRIES_AHEAD: u32 = 12;
+const HEAPS_AHEAD: u32 = 5;
 
 /// What can wait no longer, in capture time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,38 +31,129 @@ impl Tracker {
         let state = &mut self.state;
         let due = Due { records_before_us: due.records_before_us.min(state.time.horizon_us()), ..due };
         state.early.begin_export(taps, &state.time);
-        let before_us = due.records_before_us.max(due.bookings_before_us);
-        self.v4.move_brief(before_us, &state.hasher);
-        self.v6.move_brief(before_us, &state.hasher);
+        // The log has no room to say that a connection is counted.
+        self.v4.move_brief(due.bookings_before_us, &state.hasher);
+        self.v6.move_brief(due.bookings_before_us, &state.hasher);
         let has_news = Outlet::with(out, |out| {
-            self.v4.export_due::<Compact>(due, state, out)
-                | self.v4.export_due::<Full>(due, state, out)
-                | self.v6.export_due::<Compact>(due, state, out)
-                | self.v6.export_due::<Full>(due, state, out)
+            self.v4.export_due(due, state, out) | self.v6.export_due(due, state, out)
         });
         state.early.end_export(due.records_before_us);
         has_news
     }
 }
 
+impl Due {
+    /// Whether an entry's record is due, and whether its booking is.
+    #[inline(always)]
+    fn of<const N: usize, S: Tracked>(self, entry: &Entry<N, S>, state: &TrackerState) -> [bool; 2] {
+        [
+            (state.early.before_us()..self.records_before_us).contains(&entry.conn.last_seen_us()),
+            entry.unbooked_since_us().is_some_and(|since_us| since_us < self.bookings_before_us),
+        ]
+    }
+}
+
 impl<const N: usize> Store<N> {
-    fn export_due<S: Stored>(&mut self, due: Due, state: &mut TrackerState, out: Emit) -> bool {
-        let (table, now_us) = (S::table(&mut self.tables), state.time.horizon_us());
+    fn export_due(&mut self, due: Due, state: &mut TrackerState, out: Emit) -> bool {
         let mut has_news = false;
-        for slot in S::FIRST_SLOT..table.next_slot() {
-            let entry = table.get(slot);
-            let last_seen_us = entry.conn.last_seen_us();
-            if last_seen_us < due.records_before_us && !state.early.has_exported(last_seen_us) {
-                let mut record = state.marks.record_so_far(entry, &state.time);
-                state.early.export(entry, &mut record);
-                out.push(record);
+        self.brief.visit(state.early.before_us()..due.records_before_us, |key, half_open| {
+            let entry = Entry::of_brief(key, half_open);
+            if let [true, _] = due.of(&entry, state) {
+                if state.export_narrow(&entry, [true, false], out).is_none() {
+                    state.export_early(&entry, out);
+                }
                 has_news = true;
             }
-            if entry.unbooked_since_us().is_some_and(|since_us| since_us < due.bookings_before_us) {
-                table.update(slot, |entry| state.bookkeeper(out).book_all(entry, now_us));
+        });
+        has_news | self.export_due_compact(due, state, out) | self.export_due_full(due, state, out)
+    }
+
+    fn export_due_compact(&mut self, due: Due, state: &mut TrackerState, out: Emit) -> bool {
+        let (table, mut has_news) = (&mut self.tables.compact, false);
+        for slot in Compact::FIRST_SLOT..table.next_slot() {
+            table.try_get(slot + 2 * ENTRIES_AHEAD).into_iter().for_each(prefetch);
+            let entry = table.get(slot);
+            let (parts, counted) = (due.of(entry, state), entry.reasons.counted());
+            if parts != [false; 2] {
+                match state.export_narrow(entry, parts, out) {
+                    Some(now) if now == counted => {}
+                    Some(now) => table.update(slot, |entry| entry.reasons.set_counted(now)),
+                    None => state.export_wide(table, slot, parts, out),
+                }
                 has_news = true;
             }
         }
         has_news
+    }
+
+    fn export_due_full(&mut self, due: Due, state: &mut TrackerState, out: Emit) -> bool {
+        let (table, mut has_news) = (&mut self.tables.full, false);
+        for slot in Full::FIRST_SLOT..table.next_slot() {
+            table.try_get(slot + ENTRIES_AHEAD).into_iter().for_each(prefetch);
+            if let Some(ahead) =
+                table.try_get(slot + HEAPS_AHEAD).filter(|ahead| due.of(ahead, state) != [false; 2])
+            {
+                ahead.conn.prefetch_heap();
+            }
+            let parts = due.of(table.get(slot), state);
+            state.export_wide(table, slot, parts, out);
+            has_news |= parts != [false; 2];
+        }
+        has_news
+    }
+}
+
+impl TrackerState {
+    /// Exports the record and makes the booking of the entry in `slot`, as far as they are due.
+    #[inline(always)]
+    pub(super) fn export_wide<const N: usize, S: Tracked>(
+        &mut self,
+        table: &mut Table<N, S>,
+        slot: u32,
+        [exports, books]: [bool; 2],
+        out: Emit,
+    ) {
+        if exports {
+            self.export_early(table.get(slot), out);
+        }
+        if books {
+            let now_us = self.time.horizon_us();
+            table.update(slot, |entry| self.bookkeeper(out).book_all(entry, now_us));
+        }
+    }
+
+    #[inline(never)]
+    fn export_early<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>, out: Emit) {
+        let mut record = self.marks.record_so_far(entry, &self.time);
+        self.early.export(entry, &mut record);
+        out.push(record);
+    }
+
+    /// Does what [`export_wide`](Self::export_wide) would by one narrow row, if it can. Returns how the entry is counted
+    /// from now on.
+    #[inline]
+    pub(super) fn export_narrow<const N: usize>(
+        &mut self,
+        entry: &Entry<N, Compact>,
+        [exports, books]: [bool; 2],
+        out: Emit,
+    ) -> Option<Counted> {
+        let TrackerState { time, marks, early, .. } = self;
+        if (exports && early.has_piece(entry)) || (books && !entry.books_all_at_once()) {
+            return None;
+        }
+        let mut bare = entry.bare(time.rules())?;
+        let gaps = marks.mark_bare(&mut bare, time.horizon_us(), time)?;
+        bare.shape.partial_reasons.insert(PartialReason::TapBehind);
+        // A booking has no use for the reasons, and fewer shapes make longer batches.
+        let partial_reasons = if exports { bare.shape.partial_reasons } else { PartialReasons::default() };
+        bare.shape =
+            BareShape { partial_reasons, is_only_booking: !exports, is_booked: !books, ..bare.shape };
+        out.push_narrow(bare, early.missing_taps(gaps));
+        Some(if books {
+            Counted::of(bare.shape.handshake.is_attempt(), bare.shape.scope)
+        } else {
+            entry.reasons.counted()
+        })
     }
 }

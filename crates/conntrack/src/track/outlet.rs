@@ -1,5 +1,6 @@
 //! Gathers the records that close during one call into batches.
 
+use crosstap_packet::TapId;
 use crosstap_record::{Bare, Output, Record, RecordBatch};
 
 pub(crate) type Emit<'a, 'b> = &'a mut Outlet<'b>;
@@ -30,8 +31,8 @@ impl Outlet<'_> {
     }
 
     #[inline(always)]
-    pub fn push_narrow(&mut self, row: Bare) {
-        self.batch.push_narrow(row);
+    pub fn push_narrow(&mut self, row: Bare, missing_taps: &[TapId]) {
+        self.batch.push_narrow(row, missing_taps);
         if self.batch.is_full() {
             self.flush();
         }

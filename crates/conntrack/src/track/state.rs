@@ -81,7 +81,7 @@ impl TrackerState {
         }
     }
 
-    fn note_eviction(&mut self, hash: u64, last_seen_us: u64) {
+    pub fn note_eviction(&mut self, hash: u64, last_seen_us: u64) {
         self.filter.insert(hash, self.time.deadline_us(last_seen_us));
         if self.early.has_exported(last_seen_us) {
             // Like a dormant connection, it has no record left to export.

@@ -36,13 +36,20 @@ pub struct RowGroupBuilder {
     /// By column: the cell that needs no staging. Apart from `columns`, so that it takes few cache lines.
     repeated: [i64; COLUMN_COUNT],
     columns: [ColumnBuilder; COLUMN_COUNT],
+    long_list: SortedTaps,
     memory_bytes: usize,
 }
 
 impl RowGroupBuilder {
     pub fn new() -> Box<RowGroupBuilder> {
         let columns = std::array::from_fn(|index| ColumnBuilder::new(COLUMNS[index].kind));
-        Box::new(RowGroupBuilder { rows: 0, repeated: [NULL; COLUMN_COUNT], columns, memory_bytes: 0 })
+        Box::new(RowGroupBuilder {
+            rows: 0,
+            repeated: [NULL; COLUMN_COUNT],
+            columns,
+            long_list: SortedTaps::default(),
+            memory_bytes: 0,
+        })
     }
 
     pub fn push(&mut self, record: &Record, labels: &Labels, scratch: &mut Scratch) {
@@ -132,7 +139,16 @@ impl Visitor for BatchStager<'_> {
                 }
                 self.shared(reasons.0.count_ones().into());
             }
-            (_, Cell::Taps(_)) => self.shared(0),
+            (_, Cell::Taps(taps)) => {
+                let RowGroupBuilder { columns, long_list, .. } = self.builder;
+                if !taps.is_empty() {
+                    let by_name = long_list.by_name(taps, self.ranks);
+                    self.rows
+                        .iter()
+                        .for_each(|_| _ = columns[self.column].stage_words(by_name.iter().copied()));
+                }
+                self.shared(taps.len() as i64);
+            }
             _ => self.shared(scalar(cell)),
         }
         self.column += 1;
@@ -220,7 +236,7 @@ impl Visitor for Stager<'_> {
                 match *taps {
                     [] => {}
                     [tap] => column.stage_word(tap),
-                    _ => stage_by_name(column, taps, self.labels),
+                    _ => stage_by_name(column, taps, self.labels, &mut self.builder.long_list),
                 }
                 taps.len() as i64
             }
@@ -244,9 +260,32 @@ impl Visitor for Stager<'_> {
     }
 }
 
-fn stage_by_name(column: &mut ColumnBuilder, taps: &[u16], labels: &Labels) {
+fn stage_by_name(column: &mut ColumnBuilder, taps: &[u16], labels: &Labels, long_list: &mut SortedTaps) {
+    /// Few directions cross more.
+    const USUAL_TAPS: usize = 3;
     let ranks = labels.ranks();
-    column.stage_words(taps.iter().copied()).sort_unstable_by_key(|&tap| ranks[usize::from(tap)]);
+    if taps.len() > USUAL_TAPS {
+        column.stage_words(long_list.by_name(taps, ranks).iter().copied());
+    } else {
+        column.stage_words(taps.iter().copied()).sort_unstable_by_key(|&tap| ranks[usize::from(tap)]);
+    }
+}
+
+/// The latest list of taps that was sorted by name. While a site is away, every record misses the same ones.
+#[derive(Default)]
+struct SortedTaps {
+    by_id: Vec<u16>,
+    by_name: Vec<u16>,
+}
+
+impl SortedTaps {
+    fn by_name(&mut self, taps: &[u16], ranks: &[u16]) -> &[u16] {
+        if self.by_id != taps {
+            (self.by_id, self.by_name) = (taps.to_vec(), taps.to_vec());
+            self.by_name.sort_unstable_by_key(|&tap| ranks[usize::from(tap)]);
+        }
+        &self.by_name
+    }
 }
 
 /// Buffers that all columns of one exporter share.

@@ -164,12 +164,18 @@ impl Aggregate {
         self.established.add_direction(booking, direction);
     }
 
-    /// Merges the sums of one bare connection, `times` over. It has no RTT, and is neither partial nor established.
+    /// Merges the sums of one bare connection, `times` over. It has no RTT, and is neither left out nor established.
     #[inline]
     pub(super) fn merge_times(&mut self, bare: &Aggregate, times: i64) {
         let add = |(own, other): (&mut Count, &Count)| own.add(other.0 * times);
         self.handshakes.iter_mut().zip(&bare.handshakes).for_each(add);
         self.paths.iter_mut().zip(&bare.paths).for_each(add);
+        let (Undetermined { unanswered, half_open, one_way, no_reply }, of_bare) =
+            (&mut self.undetermined, bare.undetermined);
+        let own = [unanswered, half_open, one_way, no_reply, &mut self.partial];
+        own.into_iter()
+            .zip(&[of_bare.unanswered, of_bare.half_open, of_bare.one_way, of_bare.no_reply, bare.partial])
+            .for_each(add);
         let TrafficSums { sums, known, .. } = bare.traffic;
         self.traffic.add(&Traffic { counts: sums.map(|sum| sum * times), known, merged_segments: 0 });
     }

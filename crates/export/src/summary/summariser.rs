@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, PartialScope, Path, Record};
+use crosstap_record::{Bare, Booking, LinkBooking, PartialScope, Path, Record, Taps};
 use smallvec::SmallVec;
 
 use super::lasting::Lasting;
@@ -32,11 +32,15 @@ pub struct Summariser {
 }
 
 impl Summariser {
-    /// Adds what only a finished record shows.
+    /// Adds what only a finished record shows, for so many `connections` that are alike in it.
     #[inline]
-    pub fn note_record(&mut self, record: &Record, labels: &Labels) {
+    pub fn note_record(&mut self, record: &Record, connections: u32, labels: &Labels) {
         if !record.missing_taps.is_empty() || record.rtt_taps.is_some() || record.path != Path::NoReply {
-            self.minutes.entry(minute_of(record.last_seen_us)).or_default().note_record(record, labels);
+            self.minutes.entry(minute_of(record.last_seen_us)).or_default().note_record(
+                record,
+                connections,
+                labels,
+            );
         }
     }
 
@@ -73,11 +77,12 @@ impl Summariser {
         self.check_size(labels);
     }
 
-    /// Books so many `connections` with the taps of `like`, which has the least of their RTTs.
-    pub fn book_bare_taps(&mut self, like: &Bare, connections: u32, labels: &Labels) {
-        let record = like.record();
-        self.note_record(&record, labels);
-        let Some(mut booking) = like.booking(&record) else { return };
+    /// Books so many `connections` with the taps of `like`, which has the least of their RTTs, and this `record`.
+    pub fn book_bare_taps(&mut self, like: &Bare, record: &Record, connections: u32, labels: &Labels) {
+        if !like.shape.is_only_booking {
+            self.note_record(record, connections, labels);
+        }
+        let Some(mut booking) = like.booking(record) else { return };
         let counts = booking.traffic.iter_mut().flat_map(|traffic| &mut traffic.counts);
         counts.for_each(|count| *count *= i64::from(connections));
         let tables = self.minutes.entry(minute_of(booking.time_us)).or_default();
@@ -154,6 +159,8 @@ struct Minute {
     /// What the other bookings add to a tap and to its site alike, because no other tap of that site saw
     /// them. Keys are [`TapId`]s.
     alone_in_site: Table<Aggregate>,
+    /// The latest list of missing taps, which seldom changes, and how many records had it that are not counted yet.
+    missing: (Taps, u64),
 }
 
 impl Minute {
@@ -203,17 +210,29 @@ impl Minute {
         }
     }
 
-    fn note_record(&mut self, record: &Record, labels: &Labels) {
+    fn note_record(&mut self, record: &Record, connections: u32, labels: &Labels) {
         let tap_name = |tap: TapId| labels.name_ids(tap).tap;
         if record.partial_scope() != Some(PartialScope::OwnTaps) {
             add_clock_bounds(&mut self.tables.links, record, tap_name);
         }
-        let mut sites = SmallVec::<[NameId; 8]>::new();
-        for NameIds { tap, site } in record.missing_taps.iter().map(|&tap| labels.name_ids(tap)) {
-            self.tables.row(Scope::Tap, (tap, NO_NAME)).made_partial += 1;
+        if !record.missing_taps.is_empty() {
+            if record.missing_taps != self.missing.0 {
+                record.missing_taps.iter().for_each(|&tap| _ = labels.name_ids(tap));
+                self.count_missing(labels);
+                self.missing.0.clone_from(&record.missing_taps);
+            }
+            self.missing.1 += u64::from(connections);
+        }
+    }
+
+    fn count_missing(&mut self, labels: &Labels) {
+        let ((taps, records), mut sites) =
+            (std::mem::take(&mut self.missing), SmallVec::<[NameId; 8]>::new());
+        for NameIds { tap, site } in taps.iter().map(|&tap| labels.name_ids(tap)) {
+            self.tables.row(Scope::Tap, (tap, NO_NAME)).made_partial += records;
             if !sites.contains(&site) {
                 sites.push(site);
-                self.tables.row(Scope::Site, (site, NO_NAME)).made_partial += 1;
+                self.tables.row(Scope::Site, (site, NO_NAME)).made_partial += records;
             }
         }
     }
@@ -226,6 +245,7 @@ impl Minute {
     }
 
     fn finish(mut self, labels: &Labels) -> Tables {
+        self.count_missing(labels);
         // `back` is given if the sums are still missing from the total and from that pair of taps.
         let mut spread = |tap: TapId, back: Option<NameId>, aggregate: &Aggregate| {
             let NameIds { tap, site } = labels.name_ids(tap);

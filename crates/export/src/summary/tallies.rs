@@ -45,7 +45,8 @@ impl Tallies {
         one.add(booking, 1);
         let packets = amounts(&one)[Measure::Packets as usize] as u32;
         let kind = self.kinds.iter().position(|kind| *kind == one).unwrap_or(self.kinds.len());
-        if kind == KINDS {
+        // What is left out must not make its server lead.
+        if kind == KINDS || one.left_out.0 != 0 {
             return addresses.for_each(|address| rows.row(address).add(booking, 1));
         }
         self.kinds.extend((kind == self.kinds.len()).then_some(one));

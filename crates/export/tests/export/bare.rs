@@ -7,7 +7,10 @@ use std::sync::Arc;
 use crosstap_export::summary::{Aggregate, Measure, Scope, Servers, Summary, Wanted};
 use crosstap_export::{Exporter, Labels, PrefixGroups, decode_records, seal};
 use crosstap_packet::FlowKey;
-use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, Output, Path, Record, RecordBatch};
+use crosstap_record::{
+    Bare, BareShape, BareSide, Ending, Handshake, Output, PartialReason, PartialReasons, PartialScope, Path,
+    Record, RecordBatch,
+};
 use rand::prelude::*;
 
 const TAPS: u16 = 9;
@@ -37,12 +40,21 @@ fn bare(rng: &mut StdRng, servers: u32) -> Bare {
     let ends = [(host, rng.random()), (0x8000_0000 | server, 443)]
         .map(|(ip, port)| SocketAddr::new(address(ip), port));
     let (key, client) = FlowKey::of(ends[0], ends[1]).unwrap();
+    let mut partial_reasons = PartialReasons::default();
+    for reason in [PartialReason::AfterGap, PartialReason::TapGap] {
+        if rarely(rng, 1) == 1 {
+            partial_reasons.insert(reason);
+        }
+    }
     let shape = BareShape {
         handshake,
         ending: if handshake == Handshake::Refused { Ending::Reset } else { Ending::Idle },
         path: Path::seen(has_both, taps[0] == taps[1], is_answered),
         rtt_mixes_clocks: has_both.then_some(taps[0][0] != taps[1][0]),
-        is_after_gap: rarely(rng, 1) == 1,
+        partial_reasons,
+        is_only_booking: rarely(rng, 1) == 1,
+        scope: [None, Some(PartialScope::OtherTaps), Some(PartialScope::OwnTaps)]
+            [usize::from(rarely(rng, 2))],
         is_booked: rarely(rng, 1) == 1,
         sides,
     };
@@ -59,6 +71,11 @@ fn bare(rng: &mut StdRng, servers: u32) -> Bare {
     }
 }
 
+fn missing_taps(row: &Bare) -> &'static [u16] {
+    const LISTS: [&[u16]; 2] = [&[1], &[0, 1, 2, 4, 5]];
+    if row.shape.partial_reasons.names_gaps() { LISTS[row.span_us as usize % 2] } else { &[] }
+}
+
 /// Every 100th goes in as a record in any case, so that the two ways share pages.
 fn export(rows: &[Bare], is_batched: bool) -> (Vec<Record>, BTreeMap<String, Summary>) {
     // The names' order is not that of the ids.
@@ -69,11 +86,11 @@ fn export(rows: &[Bare], is_batched: bool) -> (Vec<Record>, BTreeMap<String, Sum
     for some in rows.chunks(100) {
         let (single, batch) = some.split_at(if is_batched { 1 } else { some.len() });
         let mut narrow = RecordBatch::default();
-        batch.iter().for_each(|&row| narrow.push_narrow(row));
+        batch.iter().for_each(|&row| narrow.push_narrow(row, missing_taps(&row)));
         exporter.write(&narrow);
         for row in single {
-            let record = row.record();
-            exporter.write(&RecordBatch::from_iter([record.clone()]));
+            let record = row.record(missing_taps(row).into());
+            exporter.write(&RecordBatch::from_iter((!row.shape.is_only_booking).then(|| record.clone())));
             row.booking(&record).inspect(|booking| exporter.book(booking));
         }
     }
@@ -109,7 +126,9 @@ fn batches_give_the_same_records_and_sums_as_rows() {
     let rows = Vec::from_iter((0..60_000).map(|_| bare(rng, 1000)));
     let [(batched, batched_sums), (single, single_sums)] =
         [true, false].map(|is_batched| export(&rows, is_batched));
-    assert!(batched == single && batched.len() == rows.len());
+    assert!(
+        batched == single && batched.len() == rows.iter().filter(|row| !row.shape.is_only_booking).count()
+    );
     assert!(batched_sums.keys().eq(single_sums.keys()) && batched_sums.len() == 2);
     let by_address = |servers: &Servers| -> BTreeMap<IpAddr, Aggregate> {
         servers.rows().iter().map(|server| (server.address, server.aggregate.clone())).collect()
@@ -127,6 +146,9 @@ fn among_many_servers_the_busiest_are_exact_and_the_others_within_their_error() 
     let (rows, mut truth) = (Vec::from_iter(rows), BTreeMap::<IpAddr, [u64; 3]>::new());
     for row in rows.iter().filter(|row| !row.shape.is_booked) {
         let [connections, failed, packets] = truth.entry(row.server().0).or_default();
+        if row.shape.scope == Some(PartialScope::OwnTaps) {
+            continue;
+        }
         (*connections, *failed) = (*connections + 1, *failed + 1);
         *packets += u64::from(row.shape.sides[0].packets + row.shape.sides[1].packets);
     }

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable as select;
 
 use crosstap_packet::{FlowKey, TapId};
-use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, Path, Record};
+use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, PartialReasons, Path, Record, Taps};
 
 use super::packing::PackedHalf;
 use super::{HalfOpen, UNTIMED};
@@ -13,7 +13,7 @@ impl HalfOpen {
     /// The same as [`crate::Connection::record`] of the promoted connection.
     #[inline]
     pub fn record(&self, key: &FlowKey, rules: &Rules) -> Record {
-        self.bare(key, rules).record()
+        self.bare(key, rules).record(Taps::new())
     }
 
     /// Its record as a narrow row, which is neither partial nor booked.
@@ -35,8 +35,10 @@ impl HalfOpen {
             ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
             path: Path::seen(client.tap_count() > 0 && server.tap_count() > 0, has_same_taps, answered),
             rtt_mixes_clocks: server_rtt_us.map(|_| client.tap(0) != server.tap(0)),
-            is_after_gap: false,
+            partial_reasons: PartialReasons::default(),
+            is_only_booking: false,
             is_booked: false,
+            scope: None,
             sides: [side(client, c2s_retransmissions), side(server, s2c_retransmissions)],
         };
         Bare {

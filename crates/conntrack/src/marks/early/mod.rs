@@ -22,6 +22,8 @@ pub(crate) struct EarlyExports {
     before_us: u64,
     /// The taps that were waited for meanwhile.
     taps: Taps,
+    /// The gaps that [`missing_taps`](Self::missing_taps) was last given in this export, and its answer.
+    latest_gaps: [Taps; 2],
     pieces: LaterPieces,
 }
 
@@ -33,6 +35,7 @@ impl EarlyExports {
             self.taps.clear();
         }
         add_taps(&mut self.taps, taps);
+        self.latest_gaps = Default::default();
     }
 
     /// Called once every connection last seen before `before_us` has been exported.
@@ -82,16 +85,35 @@ impl EarlyExports {
         pieces.insert(names[1], &own.joined_with(taken));
     }
 
+    /// Every open connection that was last seen earlier has been exported.
+    pub fn before_us(&self) -> u64 {
+        self.before_us
+    }
+
     /// Whether an open connection has been exported with all its packets.
     #[inline]
     pub fn has_exported(&self, last_seen_us: u64) -> bool {
         last_seen_us < self.before_us
     }
 
-    /// True only if nothing of an open connection has been exported.
+    /// Whether a connection has had packets since it was first exported.
     #[inline]
-    pub fn is_clear_of(&self, last_seen_us: u64) -> bool {
-        self.pieces.is_empty() && !self.has_exported(last_seen_us)
+    pub fn has_piece<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>) -> bool {
+        !self.pieces.is_empty() && self.pieces.contains(&Name::of(entry))
+    }
+
+    /// The missing taps of a record that is exported now, and has these `gaps`.
+    #[inline]
+    pub fn missing_taps(&mut self, gaps: &[TapId]) -> &[TapId] {
+        if gaps.is_empty() {
+            return &self.taps;
+        }
+        let [known, with_known] = &mut self.latest_gaps;
+        if known[..] != *gaps {
+            (*known, *with_known) = (gaps.into(), gaps.into());
+            add_taps(with_known, &self.taps);
+        }
+        with_known
     }
 
     /// Gives the record of a whole entry the marks that its early exports have.
@@ -127,6 +149,9 @@ fn mark(record: &mut Record, taps: &[TapId]) {
 }
 
 fn add_taps(taps: &mut Taps, more: &[TapId]) {
+    if taps[..] == *more {
+        return;
+    }
     taps.extend_from_slice(more);
     taps.sort_unstable();
     taps.dedup();

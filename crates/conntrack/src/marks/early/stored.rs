@@ -3,8 +3,6 @@
 //! A piece does not change with its connection. So a delta holds it when it is new, and again when that delta is no
 //! longer needed. A restore keeps those whose connections are still open.
 
-use std::collections::BTreeMap;
-
 use crosstap_packet::FlowKey;
 
 use super::EarlyExports;
@@ -14,8 +12,11 @@ use crate::table::entry::{Entry, Tracked, allocated_bytes, flow_key};
 use crate::table::hash::KeyHasher;
 use crate::table::{Store, in_table};
 
+/// Only a piece that names hundreds of taps is longer.
+const USUAL_PIECE_BYTES: usize = 512;
+
 /// Tells a connection from any other, also from those that had its key and sibling id before.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Name {
     key: FlowKey,
     sibling_id: u8,
@@ -39,7 +40,7 @@ impl Name {
 
 #[derive(Default)]
 pub(super) struct LaterPieces {
-    by_name: BTreeMap<Name, Kept>,
+    by_name: foldhash::HashMap<Name, Kept>,
     bytes: usize,
     /// Of those that no delta holds yet.
     new_bytes: usize,
@@ -53,7 +54,7 @@ struct Kept {
 }
 
 impl Kept {
-    /// The map's nodes may be half empty.
+    /// The map is about half empty.
     fn memory_bytes(&self) -> usize {
         2 * size_of::<(Name, Kept)>() + allocated_bytes(self.piece.len())
     }
@@ -74,13 +75,22 @@ impl LaterPieces {
         self.bytes
     }
 
+    #[inline(never)]
+    pub fn contains(&self, name: &Name) -> bool {
+        self.by_name.contains_key(name)
+    }
+
     pub fn get(&self, name: &Name) -> Option<LaterPiece> {
         self.by_name.get(name)?.decode()
     }
 
     pub fn insert(&mut self, name: Name, piece: &LaterPiece) {
-        let piece = postcard::to_extend(piece, Vec::new()).expect("a piece has no unserialisable parts");
-        let kept = Kept { piece: piece.into(), stored_us: None };
+        let mut room = [0; USUAL_PIECE_BYTES];
+        let piece = match postcard::to_slice(piece, &mut room) {
+            Ok(bytes) => (*bytes).into(),
+            Err(_) => postcard::to_stdvec(piece).expect("a piece has no unserialisable parts").into(),
+        };
+        let kept = Kept { piece, stored_us: None };
         self.new_bytes += kept.memory_bytes();
         self.keep(name, kept);
     }
@@ -89,9 +99,8 @@ impl LaterPieces {
     pub fn remove(&mut self, name: &Name) -> Option<LaterPiece> {
         let kept = self.by_name.remove(name)?;
         self.bytes -= kept.memory_bytes();
-        if self.by_name.is_empty() {
-            // An emptied map keeps its root.
-            self.by_name = BTreeMap::new();
+        if 3 * self.by_name.len() < self.by_name.capacity() {
+            self.by_name.shrink_to_fit();
         }
         kept.decode()
     }
@@ -113,15 +122,23 @@ impl EarlyExports {
         let head = postcard::to_extend(&(self.before_us, &self.taps), Vec::new());
         put_value(out, &head.expect("numbers can be serialised"));
         self.pieces.new_bytes = 0;
+        let is_due = |kept: &Kept| kept.stored_us.is_none_or(|stored_us| stored_us < needed_from_us);
+        let mut due = Vec::from_iter(
+            self.pieces
+                .by_name
+                .iter_mut()
+                .filter(|(_, kept)| is_due(kept))
+                .map(|(name, kept)| (name.first_seen_us, name, kept)),
+        );
+        // The map's order differs from run to run, and a delta must not.
+        due.sort_unstable_by_key(|&(first_seen_us, name, _)| (first_seen_us, name));
         put_with_length(out, |out| {
-            for (name, kept) in &mut self.pieces.by_name {
-                if kept.stored_us.is_none_or(|stored_us| stored_us < needed_from_us) {
-                    kept.stored_us = Some(horizon_us);
-                    put_value(out, name.key.as_bytes());
-                    out.push(name.sibling_id);
-                    out.extend(name.first_seen_us.to_le_bytes());
-                    put_value(out, &kept.piece);
-                }
+            for (first_seen_us, name, kept) in due {
+                kept.stored_us = Some(horizon_us);
+                put_value(out, name.key.as_bytes());
+                out.push(name.sibling_id);
+                out.extend(first_seen_us.to_le_bytes());
+                put_value(out, &kept.piece);
             }
         });
     }

@@ -4,6 +4,7 @@ mod block;
 mod index;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crosstap_tcp::{HalfOpen, SingleSyn};
 
@@ -103,6 +104,18 @@ impl<const N: usize> BriefLog<N> {
     pub fn at(&self, place: usize) -> Option<(&[u8; N], HalfOpen)> {
         let (block, row) = (&self.blocks[place / ROWS], place % ROWS);
         Some((block.key(row)?, block.state(row)))
+    }
+
+    /// Visits at least those that were last seen during `times_us`.
+    #[inline]
+    pub fn visit(&self, times_us: Range<u64>, mut visit: impl FnMut(&[u8; N], HalfOpen)) {
+        for block in self
+            .blocks
+            .iter()
+            .filter(|block| block.earliest_us < times_us.end && block.latest_us >= times_us.start)
+        {
+            block.each_row(|row| block.key(row).into_iter().for_each(|key| visit(key, block.state(row))));
+        }
     }
 
     /// Makes the index large enough for so many more `rows`.
