@@ -187,6 +187,7 @@ class Host:
                 sample,
                 "--profile",
                 self.plan.traffic(start),
+                *(["--gaps"] if self.plan.cuts_taps else []),
             ]
             code = subprocess.run(command, stdout=file, stderr=file, check=False).returncode
             file.write(f"exit status {code}\n")

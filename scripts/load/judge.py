@@ -54,10 +54,10 @@ def print_machines(role: str, folders: list[Path], span: tuple[int, int]) -> flo
     return sum(rates["own"])
 
 
-def tap_counters(notes: Path) -> Counter[str]:
-    """From the last words of every agent, which end with their total."""
+def tap_counters(notes: Path, hosts: list[str]) -> Counter[str]:
+    """From the last words of the agents on `hosts`, which end with their total."""
     total: Counter[str] = Counter()
-    for log in notes.glob("*/*tap*.log"):
+    for log in (log for host in hosts for log in (notes / host).glob("*tap*.log")):
         lines = re.findall(r": (read \d+, skipped .*)", log.read_text())
         total.update({name: int(count) for name, count in re.findall(r"(\w+) (\d+)", lines[-1])} if lines else {})
     return total
@@ -78,22 +78,25 @@ def delays(notes: Path, watcher: Path, rows: list[Note]) -> list[tuple[float, fl
     return found
 
 
-def check(notes: Path, watcher: Path, ledger: Note, start: int, end: int, excused: set[str]) -> list[str]:
+def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: set[str]) -> list[str]:
     """Returns what failed."""
     rows = [row for path in notes.glob("*/files.json") for row in json.loads(path.read_text())]
-    taps, records = tap_counters(notes), sum(row["records"] for row in rows)
+    lost = tap_counters(notes, plan.lost_tap_hosts)
+    taps = tap_counters(notes, [host for host in plan.tap_machines() if host not in plan.lost_tap_hosts])
+    records = sum(row["records"] for row in rows)
+    # Of a lost tap's packets, the sink must have exactly those that were acknowledged.
     packets = [
-        taps["read"],
-        taps["counted"],
+        taps["read"] + lost["counted"],
+        taps["counted"] + lost["counted"],
         ledger["packets"],
         sum(row["sightings"] for row in rows),
     ]
-    print(f"taps: {dict(taps)}\nread, counted, in the ledger, in the sink: {packets}")
+    print(f"taps: {dict(taps)}; lost taps: {dict(lost)}\nread, counted, in the ledger, in the sink: {packets}")
     reasons: Counter[str] = Counter()
     for row in rows:
         reasons.update(dict.fromkeys(re.findall(r"\w+", row["reasons"] or ""), row["records"]))
     print(f"records: {records} in the sink, {ledger['records']} in the ledger; partial: {dict(reasons)}")
-    found = delays(notes, watcher, rows)
+    found = delays(notes, notes / plan.watcher, rows)
     late = sum(count for delay, _, count in found if delay > DEADLINE_S)
     worst: dict[float, float] = {}
     for delay, arrived, _ in sorted(found):
@@ -110,12 +113,14 @@ def check(notes: Path, watcher: Path, ledger: Note, start: int, end: int, excuse
     print(f"before the feeds ended: worst delay {worst_flowing:.2f} s, {flowing_late} late")
     verdicts = [path.read_text() for path in notes.glob("*/verify.log")]
     print(*(line for text in verdicts for line in text.splitlines()[:4]), sep="\n")
+    # A tap that is cut off is waited for until records are due, so that time is spent on purpose.
+    flowing_limit_s = DEADLINE_S if plan.cuts_taps else FLOWING_LIMIT_S
     failed = {
         "the counters do not balance": len(set(packets)) > 1 or records != ledger["records"],
         "records are partial for a fault": bool(reasons.keys() - excused),
         "packets were refused or dropped": taps["refused"] + taps["dropped"] > 0,
         "records are late": late > 0,
-        f"a record took over {FLOWING_LIMIT_S} s while the feeds ran": worst_flowing > FLOWING_LIMIT_S,
+        f"a record took over {flowing_limit_s} s while the feeds ran": worst_flowing > flowing_limit_s,
         "the sample was not found true": not any(text.endswith("exit status 0\n") for text in verdicts),
     }
     return [what for what, holds in failed.items() if holds]
@@ -164,9 +169,7 @@ def main() -> None:
     wronged = set(re.findall(r"fencing node (\S+):", "".join(fencings))) - set(args.hit)
     is_read = any(args.notes.glob("*/watermarks.json"))
     excused = INHERENT_REASONS | set(args.excuse)
-    failures = (
-        check(args.notes, watcher, ledger, start, end, excused) if is_read else ["the sink has not been read back"]
-    )
+    failures = check(args.notes, plan, ledger, start, end, excused) if is_read else ["the sink has not been read back"]
     failures += [f"the healthy node {node} was fenced" for node in sorted(wronged)]
     sys.exit("; ".join(failures) or None)
 

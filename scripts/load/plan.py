@@ -32,6 +32,10 @@ class Plan:
     lag: str = "3s"
     # One key in this many is held against the generator's truth.
     sample: int = 1000
+    # Whether a fault cuts taps off. Partial records may then fall short of the truth.
+    cuts_taps: bool = False
+    # The tap machines that are cut off until the feeds have ended. Their agents then learn what had been counted.
+    lost_tap_hosts: list[str] = field(default_factory=list)
     # The address of each host that has none under its name. It listens only there.
     addresses: dict[str, str] = field(default_factory=dict)
 

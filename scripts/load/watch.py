@@ -63,6 +63,8 @@ def status() -> Iterator[Note]:
         **{key: sum(load[key] for load in loads) for key in ("established", "half_open", "table_bytes")},
         **{key: sum(tap[key] for tap in counters) for key in ("read", "refused", "dropped", "sent_bytes")},
         "oldest_watermark_us": min(marks_us, default=0),
+        "usage": [node["usage"] for node in whole["nodes"]],
+        "watermarks_us": marks_us,
         "shards": [node["shards"] if node["up"] else None for node in whole["nodes"]],
     }
 
