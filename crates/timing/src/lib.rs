@@ -219,13 +219,15 @@ const _: () = {
 pub const EARLY_EXPORT_INTERVAL_US: u64 = SECOND;
 /// How long a commit is expected to take while a node catches up.
 const CATCH_UP_COMMIT_US: u64 = SECOND;
-/// For how long after a wait a node that is still catching up keeps the shards that are to move.
+/// A node that catches up after a wait keeps the shards that are to move, until it has gained nothing for this long.
 pub const CATCH_UP_US: u64 = 20 * SECOND;
 /// From when a record is due until it has to be in the sink.
 pub const EXPORT_LEAD_US: u64 = 5 * SECOND;
 /// How long after its idle timeout a record is due, and is exported as it stands.
 pub const DUE_AFTER_US: u64 = EXPORT_ALLOWANCE_US - EXPORT_LEAD_US;
-/// The same for a connection that was busy when its shard came to a stand, and may only look silent.
+/// How much sooner than that a record may go, if its node is too far behind to close it by then.
+pub const FORESIGHT_US: u64 = 4 * SECOND;
+/// As [`DUE_AFTER_US`], for a connection that was busy when its shard came to a stand, and may only look silent.
 pub const BUSY_DUE_AFTER_US: u64 = DUE_AFTER_US + SECOND;
 /// A tap whose next batch is this much overdue is named as the reason for early records. The deadline has room for a
 /// shorter wait.

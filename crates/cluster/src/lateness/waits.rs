@@ -6,7 +6,7 @@ use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
 use crosstap_timing::{
     BUSY_DUE_AFTER_US, CATCH_UP_US, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDLE_TIMEOUT_US, DUE_AFTER_US,
-    EARLY_EXPORT_INTERVAL_US, LONG_WAIT_US, SILENT_US, SteadyTime,
+    EARLY_EXPORT_INTERVAL_US, FORESIGHT_US, LONG_WAIT_US, SILENT_US, SteadyTime,
 };
 
 use super::LagTracker;
@@ -18,8 +18,8 @@ pub(crate) struct Waits {
     next_review: SteadyTime,
     /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
     due_us: Option<[u64; 3]>,
-    /// When the taps that were waited for came back, or were given up on.
-    ended_at: Option<SteadyTime>,
+    /// Once the taps that were waited for are back, or given up on: the least by which the node has trailed since, and when.
+    least_backlog: Option<(u64, SteadyTime)>,
     /// The taps of every wait from which some shard of this node has not caught up.
     awaited: BTreeSet<TapId>,
     /// The present at which those waits were last reviewed, here or by a shard's last owner.
@@ -38,13 +38,15 @@ pub(crate) struct Moment<'a> {
     pub now: SteadyTime,
     /// By the clock that deadlines go by, if that is known.
     pub wall_us: Option<u64>,
+    /// How long the workers take for a batch, as a share of its length.
+    pub workers_percent: u64,
 }
 
 impl Waits {
     /// A shard that moves has its slices sent again, to a node that has to catch up from its last commit. So it stays
-    /// for now, unless this node is simply too slow.
+    /// for as long as this node gains ground.
     pub fn keeps_shards(&self, now: SteadyTime) -> bool {
-        self.due_us.and(self.ended_at).is_some_and(|ended_at| now < ended_at + CATCH_UP_US)
+        self.due_us.and(self.least_backlog).is_some_and(|(_, gained_at)| now < gained_at + CATCH_UP_US)
     }
 
     /// Goes on with the wait that a loaded shard was in.
@@ -86,10 +88,12 @@ impl Waits {
         self.reviewed_us = report.present_us;
         self.awaited.extend(report.behind.iter().map(|&(tap, _)| tap));
         report.awaited.extend(&self.awaited);
-        self.ended_at = report.behind.is_empty().then(|| self.ended_at.unwrap_or(now));
+        let backlog = (present_us.saturating_sub(analysed_us), now);
+        self.least_backlog =
+            report.behind.is_empty().then(|| self.least_backlog.unwrap_or(backlog).min(backlog));
         let is_waiting = is_catching_up || !report.behind.is_empty();
         self.due_us = is_waiting.then(|| moment.due_us(present_us));
-        is_waiting.then_some(report)
+        is_waiting.then(|| WaitReport { foreseen_before_us: moment.foreseen_us(analysed_us), ..report })
     }
 
     /// Records come due a batch at a time, and none of their time must go on waiting for the next review.
@@ -102,30 +106,51 @@ impl Waits {
 }
 
 impl Moment<'_> {
+    /// How much of the deadline of a record that was last seen at `seen_us` has gone by.
+    fn used_us(&self, seen_us: u64) -> u64 {
+        // A tap that was cut off sealed its batches long before they were heard. Any tap's take a moment to arrive.
+        let sealed_us = self.lags.sealed_since_us(seen_us, self.now).saturating_sub(SILENT_US);
+        // A new agent's first watermark can be ahead of the clock, and take the present with it.
+        let age_us = self.wall_us.unwrap_or(u64::MAX).saturating_sub(seen_us);
+        self.lags.used_us(seen_us, self.now).max(sealed_us).min(age_us)
+    }
+
+    fn idle_us(&self, seen_us: u64) -> u64 {
+        self.cluster.settings.schedule.deadline_us(seen_us) - seen_us
+    }
+
+    /// For how long a record could have been closed if the taps had gone on as they ran.
+    fn held_us(&self, seen_us: u64) -> u64 {
+        self.used_us(seen_us).saturating_sub(self.idle_us(seen_us))
+    }
+
+    /// The capture time before which records will come due before the workers can have closed them.
+    ///
+    /// To wait with those gains nothing. And a busy node needs the time, since its copies and uploads are slow while it
+    /// catches up.
+    fn foreseen_us(&self, analysed_us: u64) -> u64 {
+        let present_us = self.lags.present_us(self.now).unwrap_or(0);
+        let due_within = |lead_us: u64| {
+            let before_us = first_not(present_us, |seen_us| self.held_us(seen_us) + lead_us >= DUE_AFTER_US);
+            let backlog_us = (before_us + self.idle_us(before_us)).saturating_sub(analysed_us);
+            (backlog_us * self.workers_percent.min(100) / 100 >= lead_us).then_some(before_us)
+        };
+        [FORESIGHT_US, FORESIGHT_US / 2].into_iter().find_map(due_within).unwrap_or(0)
+    }
+
     /// The capture times before which records, those of busy connections, and bookings are due.
     fn due_us(&self, present_us: u64) -> [u64; 3] {
-        let schedule = &self.cluster.settings.schedule;
-        // A new agent's first watermark can be ahead of the clock, and take the present with it.
-        let wall_us = self.wall_us.unwrap_or(u64::MAX);
-        let delay_us = |seen_us| {
-            // A tap that was cut off sealed its batches long before they were heard. Any tap's take a moment to arrive.
-            let sealed_us = self.lags.sealed_since_us(seen_us, self.now).saturating_sub(SILENT_US);
-            self.lags.used_us(seen_us, self.now).max(sealed_us).min(wall_us.saturating_sub(seen_us))
-        };
-        let idle_us = |seen_us| schedule.deadline_us(seen_us) - seen_us;
-        // For how long a record could have been closed if the taps had gone on as they ran.
-        let held_us = |seen_us| delay_us(seen_us).saturating_sub(idle_us(seen_us));
         // Busy connections' extra time is taken from a failover's, and is of use only if the wait ends within it.
         let busy_after_us = |seen_us| {
-            let ends_first =
-                self.lags.max_lag_us() + DEFAULT_COMMIT_INTERVAL_US <= idle_us(seen_us) + BUSY_DUE_AFTER_US;
+            let ends_first = self.lags.max_lag_us() + DEFAULT_COMMIT_INTERVAL_US
+                <= self.idle_us(seen_us) + BUSY_DUE_AFTER_US;
             if ends_first { BUSY_DUE_AFTER_US } else { DUE_AFTER_US }
         };
         [
-            first_not(present_us, |seen_us| held_us(seen_us) >= DUE_AFTER_US),
-            first_not(present_us, |seen_us| held_us(seen_us) >= busy_after_us(seen_us)),
+            first_not(present_us, |seen_us| self.held_us(seen_us) >= DUE_AFTER_US),
+            first_not(present_us, |seen_us| self.held_us(seen_us) >= busy_after_us(seen_us)),
             // Unlike a record's, this deadline does not move with the idle timeout.
-            first_not(present_us, |seen_us| delay_us(seen_us) >= DEFAULT_IDLE_TIMEOUT_US + DUE_AFTER_US),
+            first_not(present_us, |seen_us| self.used_us(seen_us) >= DEFAULT_IDLE_TIMEOUT_US + DUE_AFTER_US),
         ]
     }
 

@@ -20,6 +20,8 @@ pub struct WaitReport {
     pub due: Due,
     /// As `due.records_before_us`, for connections that were busy at their shard's position.
     pub busy_before_us: u64,
+    /// Records of before this are not due yet, but the node is too far behind to close them until they are.
+    pub foreseen_before_us: u64,
 }
 
 /// What a shard's next owner needs to date the deadlines of its open records, which no tap may be left to tell.
@@ -80,7 +82,8 @@ impl Wait {
             self.behind.clone_from(&report.behind);
         }
         let due_us = report.due.records_before_us;
-        let quiet_us = due_us.min(position_us.saturating_sub(EARLY_EXPORT_INTERVAL_US));
+        let quiet_us =
+            due_us.max(report.foreseen_before_us).min(position_us.saturating_sub(EARLY_EXPORT_INTERVAL_US));
         if stands_still && !self.behind.is_empty() {
             return Some(Due { records_before_us: quiet_us.max(report.busy_before_us), ..report.due });
         }
@@ -106,6 +109,7 @@ mod tests {
             woke_us: 0,
             due,
             busy_before_us: (due_s - 1) * SECOND,
+            foreseen_before_us: 0,
         }
     }
 
