@@ -7,6 +7,7 @@ import re
 import statistics
 import sys
 from collections import Counter
+from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
@@ -63,9 +64,20 @@ def tap_counters(notes: Path, hosts: list[str]) -> Counter[str]:
     return total
 
 
-def delays(notes: Path, watcher: Path, rows: list[Note]) -> list[tuple[float, float, int]]:
+def give_up(notes: Path, plan: Plan) -> tuple[float, float]:
+    """Where the lost taps' watermarks stopped, and when the cluster went on without them, both in microseconds."""
+    if not plan.lost_tap_hosts:
+        return float("inf"), 0
+    lines = (line for log in notes.glob("*/node.log") for line in log.open() if "going on without tap" in line)
+    at = min(datetime.fromisoformat(line.split()[0].replace("Z", "+00:00")).timestamp() for line in lines)
+    statuses = read_notes(notes / plan.watcher / "status.jsonl")
+    return next(note["oldest_watermark_us"] for note in reversed(statuses) if note["at"] < at), at * 1e6
+
+
+def delays(notes: Path, plan: Plan, rows: list[Note]) -> list[tuple[float, float, int]]:
     """For each row: its delay from the late tap's watermark to the listing that first showed its file, the time
-    of that listing, and its records."""
+    of that listing, and its records. Past a lost tap's last watermark, no deadline begins until that tap is given up."""
+    watcher, (lost_from_us, given_up_us) = notes / plan.watcher, give_up(notes, plan)
     # A watcher that was started again lists files a second time.
     arrivals = {Path(note["key"]).name: note["at"] for note in reversed(read_notes(watcher / "arrivals.jsonl"))}
     batches = json.loads(next(notes.glob("*/watermarks.json")).read_text())
@@ -73,6 +85,8 @@ def delays(notes: Path, watcher: Path, rows: list[Note]) -> list[tuple[float, fl
     found = []
     for row in rows:
         passed_us = batches[min(bisect.bisect_right(ends_us, row["seen_us"]), len(batches) - 1)][1]
+        if row["seen_us"] >= lost_from_us:
+            passed_us = max(passed_us, given_up_us)
         arrived = arrivals.get(row["name"], float("inf"))
         found.append((arrived - passed_us / 1e6, arrived, row["records"]))
     return found
@@ -96,7 +110,7 @@ def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: 
     for row in rows:
         reasons.update(dict.fromkeys(re.findall(r"\w+", row["reasons"] or ""), row["records"]))
     print(f"records: {records} in the sink, {ledger['records']} in the ledger; partial: {dict(reasons)}")
-    found = delays(notes, notes / plan.watcher, rows)
+    found = delays(notes, plan, rows)
     late = sum(count for delay, _, count in found if delay > DEADLINE_S)
     worst: dict[float, float] = {}
     for delay, arrived, _ in sorted(found):
