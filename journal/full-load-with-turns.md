@@ -20,3 +20,8 @@ A packet took 79 ns at the nodes and 132 ns at the generating taps. So 32 cores 
 3. Do the nodes catch up in time after a site's cut, and after its loss?
 
 Seven nodes in seven sites answer these, with seven machines for 42 taps and a small one that watches.
+
+The same seven are needed once more, after a site's loss had made records late there: are copies slow for lack of processor or of link, and what does each remedy gain alone?
+
+What seven cannot show is whether 140 taps, 21 nodes' commits through one leader, and a network of 57 machines bring a limit of their own. Three short runs look for that, before any of five minutes.
+A generating tap takes up to 1.2 cores there, so 35 machines carry the taps.
