@@ -168,8 +168,13 @@ impl Group {
     ) -> Option<NodeId> {
         let members = cx.cluster.members.len() as u64;
         let commit = self.objects[0].id.commit;
-        let turn =
-            commit.sequence + u64::from(commit.node.0) + u64::from(self.standby.map_or(0, |node| node.0));
+        let turn = match self.is_files {
+            // A commit's files are its largest pack. Each node sends them halfway round, so that none gets several at once.
+            true => members.div_ceil(2) + members - u64::from(cx.me.0),
+            false => {
+                commit.sequence + u64::from(commit.node.0) + u64::from(self.standby.map_or(0, |node| node.0))
+            }
+        };
         // To avoid many disks would crowd the commit into the few streams to the others.
         let slow = cx.cluster.nodes().filter(|&(node, _)| is_slow(slow_disks, node, cx.now)).count() as u64;
         let avoids_slow = slow <= members.div_ceil(3);
@@ -249,6 +254,19 @@ mod tests {
         assert_eq!(case.poll(1), None);
         case.answer(0, true);
         assert_eq!(case.poll(2), Some(vec![0, 2]));
+    }
+
+    #[test]
+    fn no_node_gets_the_files_of_two_others() {
+        for sites in ["aaabbbcccdddeeefffggg", "abcdefgabcdefgabcdefg", "abcabc", "abc"] {
+            let target = |me| {
+                let mut case = Case::new(sites, u64::from(me * me));
+                case.cx.me = NodeId(me);
+                case.poll(0);
+                case.asked().into_iter().find(|&node| node != me)
+            };
+            assert_eq!(BTreeSet::from_iter((0..sites.len() as u16).filter_map(target)).len(), sites.len());
+        }
     }
 
     #[test]
