@@ -20,6 +20,7 @@ use crosstap_protocol::messages;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::disk::Disk;
@@ -108,7 +109,12 @@ async fn keep(stripes: Vec<Bytes>, disk: &Disk, peer: &str) -> bool {
 /// The asking side. Stores have their own links to each peer, so that a repair cannot hold up a commit.
 pub struct Peers {
     client: Client,
-    queues: HashMap<QueueKey, mpsc::UnboundedSender<Call>>,
+    queues: HashMap<QueueKey, Queue>,
+}
+
+struct Queue {
+    calls: mpsc::UnboundedSender<Call>,
+    session: AbortHandle,
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -136,6 +142,12 @@ impl Peers {
         let call = |(stripe, body)| self.call(node, Request::Store(stripe), Some(body), time_limit(10, len));
         let replies = try_join_all(stripes::cut(rand::random(), pack::encode(objects)).into_iter().map(call));
         async { replies.await.is_ok_and(|frames| frames.iter().any(|frame| !frame.is_empty())) }
+    }
+
+    /// Fails every store that is on its way. A node that comes back from a cut has several void commits to send, just
+    /// when the others need their links for catching up.
+    pub fn abandon_stores(&mut self) {
+        self.queues.extract_if(|key, _| key.stripe.is_some()).for_each(|(_, queue)| queue.session.abort());
     }
 
     pub fn fetch(
@@ -178,11 +190,10 @@ impl Peers {
                 let idle_limit =
                     if matches!(request, Request::Store(_)) { STORES_IDLE_LIMIT } else { IDLE_LIMIT };
                 let session = CallSession { node: node.clone(), calls, first: None, idle_limit };
-                tokio::spawn(self.client.clone().run(session));
-                queue
+                Queue { calls: queue, session: tokio::spawn(self.client.clone().run(session)).abort_handle() }
             });
         let (reply, answer) = oneshot::channel();
-        let _ = queue.send(Call {
+        let _ = queue.calls.send(Call {
             frames: [vec![messages::encode(&request)]].into_iter().chain(body).collect(),
             limit,
             reply,

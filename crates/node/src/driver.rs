@@ -12,6 +12,7 @@ use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::{SinkEvent, SinkJob};
 use crosstap_cluster::state::{ClusterState, StoredCommand};
+use crosstap_cluster::worker::Job;
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ObjectKey};
 use crosstap_protocol::messages::ToTap;
@@ -132,6 +133,10 @@ impl Driver {
         let mut garbage = Vec::new();
         while let Some(output) = self.node.poll() {
             match output {
+                Output::ToWorker(job @ Job::Reset { .. }) => {
+                    self.peers.abandon_stores();
+                    self.workers.handle(job);
+                }
                 Output::ToWorker(job) => self.workers.handle(job),
                 Output::ToTap { link, message } => {
                     if self.taps.get(&link).is_some_and(|tap| tap.try_send(message).is_err()) {
