@@ -18,6 +18,7 @@ pub use losses::{DropsByMinute, LossHistory};
 use refusals::Refusals;
 pub(crate) use sessions::RegisteredFeed;
 use sessions::TapSessions;
+pub(crate) use turns::SpareMemory;
 use turns::{ClusterSize, Turns};
 
 use crate::node::{Context, LinkId, Output, Shards};
@@ -106,7 +107,8 @@ impl Ingest {
 
     /// Call it after a tap's message, and whenever the analysis has moved on. `awaited` is the first slices that it
     /// has yet to take.
-    pub fn give_turns(&mut self, cx: &mut Context, awaited: Option<Place>) {
+    pub fn give_turns(&mut self, cx: &mut Context, awaited: Option<Place>, spare: SpareMemory) {
+        self.turns.set_spare(spare);
         self.turns.handle_progress(awaited);
         while let Some((link, message)) = self.turns.poll(cx.now) {
             cx.emit(Output::ToTap { link, message });

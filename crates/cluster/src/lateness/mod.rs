@@ -7,4 +7,4 @@ mod waits;
 
 pub(crate) use lag::LagTracker;
 pub(crate) use outcomes::OutcomeWatch;
-pub(crate) use waits::{Moment, Waits};
+pub(crate) use waits::{Moment, WaitStage, Waits};

@@ -42,7 +42,18 @@ pub(crate) struct Moment<'a> {
     pub workers_percent: u64,
 }
 
+#[derive(PartialEq)]
+pub(crate) enum WaitStage {
+    Waiting,
+    CatchingUp,
+}
+
 impl Waits {
+    pub fn stage(&self) -> Option<WaitStage> {
+        self.due_us
+            .map(|_| if self.least_backlog.is_some() { WaitStage::CatchingUp } else { WaitStage::Waiting })
+    }
+
     /// A shard that moves has its slices sent again, to a node that has to catch up from its last commit. So it stays
     /// for as long as this node gains ground.
     pub fn keeps_shards(&self, now: SteadyTime) -> bool {

@@ -15,6 +15,7 @@ use crosstap_protocol::messages::{Data, ToTap};
 use crosstap_protocol::turn::{Ask, Place, Turn};
 use crosstap_timing::{HEARTBEAT_US, ROUND_TRIP_US, SteadyTime};
 use inflow::Inflow;
+pub(crate) use room::SpareMemory;
 use room::{Held, Room};
 
 use crate::node::LinkId;
@@ -82,7 +83,7 @@ impl Turns {
             size,
             links: BTreeMap::new(),
             queue: BTreeSet::new(),
-            room: Room::new(tuning, size.taps),
+            room: Room::new(tuning, size.taps, size.step_us),
             inflow: Inflow::default(),
         }
     }
@@ -95,6 +96,10 @@ impl Turns {
     /// Takes the first slices that the node has yet to analyse. `None` if it has no shard.
     pub fn handle_progress(&mut self, awaited: Option<Place>) {
         self.room.handle_progress(awaited);
+    }
+
+    pub fn set_spare(&mut self, spare: SpareMemory) {
+        self.room.set_spare(spare);
     }
 
     /// Returns the empty turn that measures the link's round trip.

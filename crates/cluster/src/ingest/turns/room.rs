@@ -13,6 +13,20 @@ const MESSAGE_OVERHEAD_BYTES: u64 = 256;
 /// All standing turns together are one part in this many of the queue. No more can arrive unasked at once.
 const STANDING_ONE_IN: u64 = 32;
 
+/// A node that catches up keeps so many steps ready beyond the awaited one.
+const STEPS_AHEAD: u64 = 2;
+
+/// Memory that the tables do not need, and that slices may have during a wait for a tap and the catching up after it.
+///
+/// The link and the processor are idle during the wait, so the other taps' backlog is fetched then. Afterwards the node
+/// lives on that stock for a while, which leaves the link to the copies.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct SpareMemory {
+    pub bytes: u64,
+    /// Whether the wait still lasts.
+    pub is_stocking_up: bool,
+}
+
 pub(super) struct Room {
     /// For all standing turns. The two limits below leave it out.
     standing_bytes: u64,
@@ -20,6 +34,10 @@ pub(super) struct Room {
     queue_bytes: u64,
     /// The most for that step itself. It also leaves out the [shares](Self::share_bytes).
     window_bytes: u64,
+    spare: SpareMemory,
+    /// The most that has been spare.
+    most_spare_bytes: u64,
+    step_us: u64,
     taps: u64,
     /// The size of a step: the sum of those that the taps last asked for.
     step_bytes: u64,
@@ -38,13 +56,16 @@ pub(super) struct Held {
 }
 
 impl Room {
-    pub fn new(tuning: &Tuning, taps: u64) -> Room {
+    pub fn new(tuning: &Tuning, taps: u64, step_us: u64) -> Room {
         let standing_bytes = tuning.queue_bytes() / STANDING_ONE_IN;
         let queue_bytes = tuning.queue_bytes() - standing_bytes;
         Room {
             standing_bytes,
             queue_bytes,
             window_bytes: tuning.window_bytes() - standing_bytes - queue_bytes / 2,
+            spare: SpareMemory::default(),
+            most_spare_bytes: 0,
+            step_us,
             taps: taps.max(1),
             step_bytes: 0,
             awaited: None,
@@ -55,6 +76,10 @@ impl Room {
 
     pub fn share_among(&mut self, taps: u64) {
         self.taps = taps.max(1);
+    }
+
+    pub fn set_spare(&mut self, spare: SpareMemory) {
+        (self.spare, self.most_spare_bytes) = (spare, self.most_spare_bytes.max(spare.bytes));
     }
 
     /// One tap's steps have changed in size.
@@ -80,7 +105,10 @@ impl Room {
         let least_bytes = if is_alone { share_bytes } else { self.standing_bytes() };
         let wanted_bytes = if ask.has_more { step_bytes.max(least_bytes) } else { step_bytes };
         let limit_bytes = if ask.from.0 <= awaited.0 { self.window_bytes } else { self.queue_bytes };
-        let mut free_bytes = limit_bytes.saturating_sub(self.held.bytes + self.reserved_bytes);
+        let is_near = ask.from.0 <= awaited.0.saturating_add(STEPS_AHEAD * self.step_us);
+        let spare_bytes = if is_near || self.spare.is_stocking_up { self.spare.bytes } else { 0 };
+        let mut free_bytes =
+            (limit_bytes + spare_bytes).saturating_sub(self.held.bytes + self.reserved_bytes);
         // Only the awaited slices can free any memory, so they never wait for it.
         if ask.from <= awaited {
             free_bytes = free_bytes.max(share_bytes);
@@ -109,7 +137,7 @@ impl Room {
     /// for the awaited slices and then sends later ones.
     pub fn hold(&mut self, of_link: &mut Held, place: Place, bytes: u64) -> Result<(), OutOfTurn> {
         of_link.free(self.awaited);
-        if of_link.bytes > 2 * self.window_bytes + MAX_FEED_FRAME_BYTES as u64 {
+        if of_link.bytes > 2 * self.window_bytes + self.most_spare_bytes + MAX_FEED_FRAME_BYTES as u64 {
             return Err(OutOfTurn);
         }
         for held in [of_link, &mut self.held] {

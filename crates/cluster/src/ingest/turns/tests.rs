@@ -136,6 +136,21 @@ fn on_a_link_that_is_far_too_narrow_most_taps_still_wait_so_that_none_is_blamed(
 }
 
 #[test]
+fn spare_memory_takes_the_backlog_during_a_wait_and_the_awaited_tap_then_has_the_link_to_itself() {
+    let mut rig = Rig::new(1024, &[200; 20], 1);
+    let steps = |rig: &Rig, tap: usize| rig.taps[tap].sent_slices / SHARDS;
+    rig.taps[0].is_cut_off = true;
+    rig.turns.set_spare(SpareMemory { bytes: 640 * MIB, is_stocking_up: true });
+    rig.run(5000);
+    let stock = steps(&rig, 1);
+    assert!(stock >= 10 && rig.most_held_bytes <= 640 * MIB + rig.tuning.queue_bytes(), "{stock}");
+    rig.taps[0].is_cut_off = false;
+    rig.turns.set_spare(SpareMemory { bytes: 640 * MIB, is_stocking_up: false });
+    rig.run(80);
+    assert!(steps(&rig, 0) >= 5 && steps(&rig, 1) == stock, "{}", steps(&rig, 0));
+}
+
+#[test]
 fn a_long_link_gets_more_turns_at_a_time() {
     let mut rig = Rig::new(16_384, &[200; 140], 300);
     rig.run(3000);
