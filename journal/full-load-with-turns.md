@@ -25,3 +25,5 @@ The same seven are needed once more, after a site's loss had made records late t
 
 What seven cannot show is whether 140 taps, 21 nodes' commits through one leader, and a network of 57 machines bring a limit of their own. Three short runs look for that, before any of five minutes.
 A generating tap takes up to 1.2 cores there, so 35 machines carry the taps.
+
+Those runs found slow copies of record files, and too slow a catching up. Seven nodes suffice to show what more stripes and a stock of slices each gain on a real link.
