@@ -285,3 +285,35 @@ async fn send_calls(
         result = read => result,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crosstap_config::{Config, NodeEntry};
+    use crosstap_net::Identity;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_abandoned_store_fails_and_its_link_is_closed() {
+        let (listener, dir) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
+        let (name, site, address) =
+            ("n".to_owned(), "s".to_owned(), listener.local_addr().unwrap().to_string());
+        let peer = NodeSpec { name: name.clone(), site: site.clone(), address: address.clone(), voter: true };
+        let nodes = vec![NodeEntry { name: name.clone(), site, address, voter: true, metrics: None }];
+        crosstap_config::create(dir.path(), &Config { nodes, ..Config::default() }).unwrap();
+        let tls =
+            Tls::new(&Config::load(dir.path()).unwrap().credentials(&Identity::Node(name)).unwrap()).unwrap();
+
+        let mut peers = Peers::new(tls.clone());
+        let stored = peers.store(&peer, &[]);
+        let (_, _, link) = tls.accept(listener.accept().await.unwrap().0).await.unwrap();
+        let (mut reader, mut writer) = link.split();
+        reader.recv(MAX_PACK_BYTES).await.unwrap().unwrap();
+        peers.abandon_stores();
+        // A store that still waited would take this for success.
+        let _ = writer.send(&[Bytes::from_static(&[1])]).await;
+        assert!(!stored.await);
+        while let Ok(Some(_)) = reader.recv(MAX_PACK_BYTES).await {}
+    }
+}

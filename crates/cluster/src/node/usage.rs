@@ -21,11 +21,18 @@ pub(super) struct UsageMeter {
     threads: u64,
     window_start: Option<Reading>,
     last_window: Option<[Reading; 2]>,
+    earlier_window: Option<[Reading; 2]>,
 }
 
 impl UsageMeter {
     pub fn new(step_us: u64, threads: usize) -> UsageMeter {
-        UsageMeter { step_us, threads: threads as u64, window_start: None, last_window: None }
+        UsageMeter {
+            step_us,
+            threads: threads as u64,
+            window_start: None,
+            last_window: None,
+            earlier_window: None,
+        }
     }
 
     /// A window ends once it has lasted long enough, and holds a batch for each of the node's `shards`.
@@ -37,19 +44,30 @@ impl UsageMeter {
         if reading.at >= start.at + USAGE_WINDOW_US
             && reading.effort.steps >= start.effort.steps + shards as u64
         {
+            self.earlier_window = self.last_window;
             (self.window_start, self.last_window) = (Some(reading), Some([start, reading]));
         }
     }
 
     /// What so many shards take, if each costs what one did in the last window.
     pub fn usage(&self, shards: usize) -> Option<Usage> {
-        let [start, end] = self.last_window?;
+        self.last_window.map(|window| self.usage_in(window, shards))
+    }
+
+    /// The lesser of the workers' last two figures, since one may be a hiccup.
+    pub fn least_workers_percent(&self, shards: usize) -> u64 {
+        let percent =
+            |window: Option<_>| window.map_or(0, |window| self.usage_in(window, shards).workers_percent);
+        percent(self.last_window).min(percent(self.earlier_window))
+    }
+
+    fn usage_in(&self, [start, end]: [Reading; 2], shards: usize) -> Usage {
         let analysed_us = (end.effort.steps - start.effort.steps) * self.step_us;
         let percent = |busy_us: u64| 100 * busy_us * shards as u64 / analysed_us;
-        Some(Usage {
+        Usage {
             workers_percent: percent(end.effort.busy_us - start.effort.busy_us) / self.threads,
             link_percent: percent(end.link_busy_us - start.link_busy_us),
-        })
+        }
     }
 }
 

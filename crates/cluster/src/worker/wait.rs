@@ -137,6 +137,15 @@ mod tests {
     }
 
     #[test]
+    fn what_is_foreseen_goes_with_what_is_due_unless_it_is_busy() {
+        let report = WaitReport { foreseen_before_us: 72 * SECOND, ..report(&[3], 68) };
+        assert_eq!(
+            [75, 70].map(|position_s| due_s(&mut Wait::default(), &report, position_s)),
+            [Some(72), Some(69)]
+        );
+    }
+
+    #[test]
     fn a_wait_outlasts_a_short_outage_but_not_a_long_one() {
         for (woke_s, expected) in [(103, Some(74)), (110, None)] {
             let wait = &mut Wait::default();

@@ -1,0 +1,48 @@
+//! What a node makes of its taps' lags while it waits for one, and afterwards.
+
+use super::*;
+use crate::lateness::{Moment, Waits};
+use crate::worker::{Progress, WaitReport};
+
+impl Listener {
+    fn review(&self, waits: &mut Waits, analysed_us: u64, workers_percent: u64) -> WaitReport {
+        let (cluster, lags, wall_us) = (&self.cluster, &self.lags, Some(self.present_us()));
+        let progress = Progress { analysed_us: Some(analysed_us), is_waiting: true, ..Progress::default() };
+        waits.review(Moment { cluster, lags, now: self.now, wall_us, workers_percent }, &progress).unwrap()
+    }
+
+    /// Returns where the shards have come to a stand.
+    fn cut_off(&mut self, seconds: u64) -> u64 {
+        self.listen(30, Some(0));
+        let position_us = self.present_us();
+        self.is_cut = true;
+        self.listen(seconds, None);
+        position_us
+    }
+}
+
+#[test]
+fn records_go_ahead_of_time_only_if_the_workers_cannot_close_them_before_they_are_due() {
+    let ahead_s = |cut_s, workers_percent| {
+        let mut listener = Listener::new();
+        let position_us = listener.cut_off(cut_s);
+        let report = listener.review(&mut Waits::default(), position_us, workers_percent);
+        report.foreseen_before_us.saturating_sub(report.due.records_before_us) / SECOND
+    };
+    assert_eq!([ahead_s(20, 5), ahead_s(20, 15), ahead_s(20, 40)], [0, 2, 4]);
+    assert_eq!(ahead_s(6, 90), 0, "after a short wait, the oldest records are all but closed");
+}
+
+#[test]
+fn a_node_keeps_its_shards_for_as_long_as_it_gains_ground() {
+    let keeps_shards = |analysed_ms_a_second: u64| {
+        let (mut listener, mut waits) = (Listener::new(), Waits::default());
+        let position_us = listener.cut_off(20);
+        for second in 0..30 {
+            listener.listen(1, Some(0));
+            listener.review(&mut waits, position_us + second * analysed_ms_a_second * MILLISECOND, 0);
+        }
+        waits.keeps_shards(listener.now)
+    };
+    assert_eq!([keeps_shards(1200), keeps_shards(1000)], [true, false]);
+}
