@@ -170,7 +170,7 @@ impl Group {
         let commit = self.objects[0].id.commit;
         let turn = match self.is_files {
             // A commit's files are its largest pack. Each node sends them halfway round, so that none gets several at once.
-            true => members.div_ceil(2) + members - u64::from(cx.me.0),
+            true => members / 2 + members - u64::from(cx.me.0),
             false => {
                 commit.sequence + u64::from(commit.node.0) + u64::from(self.standby.map_or(0, |node| node.0))
             }
