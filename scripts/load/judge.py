@@ -69,7 +69,7 @@ def give_up(notes: Path, plan: Plan) -> tuple[float, float]:
     if not plan.lost_tap_hosts:
         return float("inf"), 0
     lines = (line for log in notes.glob("*/node.log") for line in log.open() if "going on without tap" in line)
-    at = min(datetime.fromisoformat(line.split()[0].replace("Z", "+00:00")).timestamp() for line in lines)
+    at = min(datetime.strptime(line.split()[0], "%Y-%m-%dT%H:%M:%S.%f%z").timestamp() for line in lines)
     statuses = read_notes(notes / plan.watcher / "status.jsonl")
     return next(note["oldest_watermark_us"] for note in reversed(statuses) if note["at"] < at), at * 1e6
 
