@@ -117,7 +117,7 @@ pub struct Progress {
     pub effort: Effort,
 }
 
-/// What the analysis has cost since the process started.
+/// What analysing steps and making their commits has cost since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Effort {
     /// Each is one shard's.

@@ -197,6 +197,9 @@ impl Workers {
         if boot_nonce != self.boot_nonce {
             return;
         }
+        if matches!(result, Ok(Product::Delta { .. } | Product::Encoded(..) | Product::Sealed(_))) {
+            self.effort.busy_us += took_us;
+        }
         match result {
             Ok(Product::Loaded { state, result }) => self.handle_loaded(state, result),
             Ok(Product::Tracked(tracked)) => self.handle_tracked(tracked, took_us),

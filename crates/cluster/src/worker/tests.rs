@@ -98,6 +98,18 @@ fn pass_minute(worker: &mut Workers, minute: u64) {
 }
 
 #[test]
+fn making_a_commit_counts_as_being_busy() {
+    let mut worker = worker(&[0]);
+    send_syn(&mut worker, ShardId(0));
+    while worker.work() {}
+    worker.begin_cut(COMMIT, Vec::new(), Vec::new(), Dates::default());
+    while let Some(task) = worker.next_task() {
+        worker.finish(task.run(&mut Scratch::default()), 10);
+    }
+    assert_eq!(worker.effort.busy_us, 20, "for the delta, and for encoding the output");
+}
+
+#[test]
 fn a_slow_thread_holds_up_only_its_own_shard_and_the_cut() {
     let mut worker = worker(&[0, 0, 0]);
     cover_minute(&mut worker, 0);
