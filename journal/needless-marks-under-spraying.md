@@ -11,8 +11,10 @@ The machine's load was about 100 on 32 cores, so their relays stalled for up to 
 | 1 | 9711, 9712, 9703 | before any change: the marks in all three cases that were scored. `bytes` grew by 3% |
 | 2 | 9721 to 9723 | after the changes for set 1: five, from three connections |
 | 3 | 9731 to 9733 | after those for set 2: three, from four connections |
+| 4 | 9741 to 9743 | after those for set 3: [seven](../docs/accuracy.md#against-the-last-release) |
 
-No rule was changed for the fourth set, which [the manual](../docs/accuracy.md#against-the-last-release) reports.
+Sets 1 and 3 passed the whole gate after their own changes. Set 2 had one cell left, which a later change mended. So tracing does not converge: most of these cells have a baseline under ten,
+and allow no further connection. Of set 4 only two cells were traced, which the change for SYNs had spoiled.
 
 ## What was wrong
 
@@ -21,7 +23,7 @@ No rule was changed for the fourth set, which [the manual](../docs/accuracy.md#a
 | Rule | What met it | Change | 0.6.0, before, after |
 |---|---|---|---|
 | A late copy of another tap's last packet contradicts the clocks | A bare retransmission or keep-alive at another tap | A bare packet counts only in a firm series, where its tap carries on from its own last byte, and unless the receiver asks for it | marks, sprayed, set 1: 4, 35, 4; in layers, set 3: 0, 7, 0 |
-| A repeated SYN soon after any packet proves a series | A retry a second later, at a tap whose clock trails | It is only a match, unless it is soon after the start or another tap's latest packet | `bytes`, sprayed, set 1: 371,141, 366,963, 326,132 |
+| A repeated SYN soon after any packet proves a series | A retry a second later, at a tap whose clock trails | It is only a match, unless it is soon after the start, has another TTL, or is another tap's latest packet | `bytes`, sprayed, set 1: 371,141, 366,963, 326,132 |
 | A probe at two taps with one TTL shows a bridge | A duplicate ACK at the other tap of a layer | Where every tap sees only a part, a bridge takes four taps with one TTL | marks in layers, set 1: 0, 38, 6 |
 | A repeat in a tap's own gap was held up, and a hole that is filled after its ACK is no loss | In a layer those are the neighbour's share | Neither holds in a layer | `unclassified` in layers, all sets: 41, 51, 41 |
 | Layers with a mirror cannot be counted | One quick repeat, taken for a mirror's first copy | The filter counts its copies, and needs one sighting in 16 | marks in layers, sets 1 and 2: 0, 6, 0 |
@@ -37,6 +39,7 @@ No rule was changed for the fourth set, which [the manual](../docs/accuracy.md#a
 | A free RTT sample means a recovery, for old timestamps too | It is also free once all is acknowledged: 36 scripted duplicates counted as retransmissions |
 | Tell a false mirror by the packets that the layers do not explain | Duplicate ACKs pass for copies there too: 6 marks stayed |
 | The same by bytes | It passed set 1. In set 2 a repeated SYN-ACK, which has none, was the false mirror |
+| No late SYN proves a series, whatever its TTL | Layers whose clocks differ went unproved, and their ACKs counted twice: the error in `packets` of set 4 rose from 67 to 522. It is now 85 |
 | Clear a vantage's `mirrored` bit whenever a copy fails to come | A test of the list's bound failed, and 2 marks stayed |
 
 ## Cost

@@ -207,3 +207,13 @@ fn a_retransmission_of_its_neighbours_share_fills_no_hole_at_a_tap_of_a_layer() 
     assert_eq!(resent_at(300.0).c2s.unclassified, Some(0));
     assert!(resent_at(9_000.0).partial_reasons.is_empty(), "it was not held up");
 }
+
+#[test]
+fn a_late_syn_ack_with_another_ttl_still_proves_a_series() {
+    // The first SYN is lost, and the second layer's clocks are 250 ms ahead.
+    let mut sent = through_layers(&[]);
+    sent.extend([sent[0], sent[1]].map(|own| own.later(-1_000.0)));
+    let skewed = Vec::from_iter(sent.iter().map(|own| own.later(if own.tap > D { 250.0 } else { 0.0 })));
+    let record = record(&skewed);
+    assert_eq!((record.s2c.packets, record.partial_reasons.is_empty()), (401, true));
+}

@@ -155,11 +155,13 @@ impl Vantages {
         overlaps
     }
 
-    /// Whether a SYN comes late enough to be a retry, and is no other vantage's latest packet. A fast clock may have shown
-    /// what followed it, so the silence before it says nothing.
+    /// Whether a SYN comes late enough to be a retry, has the other vantages' TTL, and is not their latest packet. A fast clock
+    /// may have shown what followed it, so the silence before it says nothing. A TTL of zero is unknown.
     fn may_be_retried_syn(&self, sighting: &PlacedSighting, context: &Context) -> bool {
         sighting.segment.short_time() - context.origin.time_us > context.lag_us
-            && self.active().all(|other| other.fingerprint != sighting.fingerprint)
+            && self.active().all(|other| {
+                [0, sighting.segment.ttl].contains(&other.ttl) && other.fingerprint != sighting.fingerprint
+            })
     }
 
     /// Whether a sighting shows nearly for certain that one transmission has passed two vantages.
