@@ -39,7 +39,11 @@ A third, for the narrow link that is excused, was expected to fail.
 
 **Since then** [turns](../turns.md) have replaced windows and these tests, and that link is blamed. So would a node be that only reads its sockets more slowly than the traffic comes, while its analysis keeps up.
 
-## Open: a long link with small turns
+## A long link with small turns
 
-Each turn's round trip is the cluster's time. With 300 ms and turns of 16 slices, a tap shows 31 s of lag while its node is 47 s behind. The narrow link alone would make 42 s.
-Credit got this case right. Its check was loosened when turns came; a review found that, and it is back as an expected failure.
+Each turn's round trip was the cluster's time. With 300 ms and turns of 16 slices, a tap showed 31 s of lag while its node was 47 s behind. The narrow link alone would make 42 s.
+Credit got this case right. Its check was loosened when turns came; a review found that, and put it back as `a_long_and_narrow_link_shows_all_its_lag`.
+
+**Fix.** A step that loses time by itself is charged its round trips too, up to as much again (`tap_buffer/backlog.rs`). That test passes unchanged.
+
+**Rejected on paper.** Charging round trips whenever the tap owes a second is shorter. But one stall would then put a tap on a wide link behind for good, if its node is far and has little memory.

@@ -10,6 +10,7 @@ const GRACE_US: u64 = SECOND;
 ///
 /// The tap is charged for the time in which it has slices for the node and is not waiting for a turn. It is credited
 /// with the capture time that it sends. So the account grows only if sending a second of traffic takes over a second.
+/// A step that does is also charged its turns' round trips, since the link's length then adds to a lag of its own making.
 #[derive(Default)]
 pub(super) struct Backlog {
     owed_us: u64,
@@ -17,6 +18,15 @@ pub(super) struct Backlog {
     settled_at: SteadyTime,
     sent_us: u64,
     watermark_us: u64,
+    step: Step,
+}
+
+/// The account as it stood at a step's first turn, and the round trips of the turns since.
+#[derive(Default)]
+struct Step {
+    sent_us: u64,
+    owed_us: u64,
+    round_trips_us: u64,
 }
 
 impl Backlog {
@@ -33,6 +43,17 @@ impl Backlog {
     /// Takes back a charge for time that turns out to have been the cluster's.
     pub fn excuse(&mut self, time_us: u64) {
         self.owed_us = self.owed_us.saturating_sub(time_us);
+    }
+
+    /// Call it for each turn, once its wait is excused. Round trips add no more than the step has lost without them, so a
+    /// node's small turns cannot put a tap behind whose link is wide enough, whatever it owes.
+    pub fn handle_turn(&mut self, round_trip_us: u64) {
+        if self.sent_us != self.step.sent_us {
+            let lost_us = self.owed_us.saturating_sub(self.step.owed_us);
+            self.owed_us += lost_us.min(self.step.round_trips_us);
+            self.step = Step { sent_us: self.sent_us, owed_us: self.owed_us, round_trips_us: 0 };
+        }
+        self.step.round_trips_us += round_trip_us;
     }
 
     /// A shard was assigned to the node, which now lacks the time from `sent_us` on. To send that again is credited,

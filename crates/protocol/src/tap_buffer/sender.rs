@@ -1,6 +1,7 @@
 //! Sends one node its shards' slices over one link: it asks for turns, and fills them with data messages.
 
 use crosstap_slice::Grid;
+use crosstap_timing::ROUND_TRIP_US;
 
 use super::shard_queue::ShardQueue;
 use crate::ids::ShardId;
@@ -24,6 +25,8 @@ pub(super) struct Sender {
     is_waiting: bool,
     turn: Option<Turn>,
     standing: Turn,
+    /// The shortest wait for a turn, apart from the empty one that begins a link.
+    least_wait_us: Option<u64>,
 }
 
 impl Sender {
@@ -47,8 +50,16 @@ impl Sender {
         self.is_waiting = true;
     }
 
-    pub fn handle_turn(&mut self, turn: Turn) {
+    pub fn handle_turn(&mut self, turn: Turn, waited_us: u64) {
+        if !turn.is_over() {
+            self.least_wait_us = Some(self.least_wait_us.map_or(waited_us, |us| us.min(waited_us)));
+        }
         (self.asked, self.is_waiting, self.turn) = (None, false, Some(turn));
+    }
+
+    /// The part of each wait that is put down to distance.
+    pub fn round_trip_us(&self) -> u64 {
+        self.least_wait_us.map_or(0, |us| us.min(ROUND_TRIP_US))
     }
 
     pub fn handle_standing(&mut self, more: Turn) {

@@ -190,7 +190,6 @@ fn a_narrow_link_shows_as_lag_whatever_the_size_of_its_turns() {
 }
 
 #[test]
-#[should_panic(expected = "part of the lag is excused")]
 fn a_long_and_narrow_link_shows_all_its_lag() {
     let (tap_s, node_s) = Minute { turn_slices: 16, slice_ms: 50, one_way_ms: 150, ..CALM }.lags_s();
     assert!(node_s > 10);
@@ -203,4 +202,14 @@ fn a_narrow_link_shows_as_lag_though_it_is_long_or_keeps_breaking() {
     let long = Minute { turn_slices: 16, slice_ms: 50, one_way_ms: 150, ..CALM };
     let lags_s = [long, breaking(32), breaking(200)].map(Minute::lags_s);
     assert!(lags_s.iter().all(|&(tap_s, _)| tap_s > 20), "{lags_s:?}");
+}
+
+#[test]
+fn round_trips_do_not_make_a_link_narrow_and_at_most_double_what_it_loses() {
+    let lags_s =
+        [12, 17].map(|slice_ms| Minute { turn_slices: 8, slice_ms, one_way_ms: 150, ..CALM }.lags_s());
+    let [(wide_s, _), (barely_narrow_s, _)] = lags_s;
+    assert!(wide_s <= 1 && lags_s.iter().all(|&(_, node_s)| node_s > 40), "{lags_s:?}");
+    // Its 16 steps lose 1.4 s, which counts twice. The step under way and the rounding add a second each.
+    assert!(barely_narrow_s <= wide_s + 5, "{lags_s:?}");
 }
