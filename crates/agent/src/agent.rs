@@ -23,7 +23,8 @@ use crate::shared::{PendingWrites, Shared, State};
 use crate::source::{Slicing, Source};
 use crate::spool::{self, Kind, Place, Spool};
 
-const ROUND: Duration = Duration::from_millis(100);
+/// How often the supervisor looks at the request to stop and at the spool's state. All else wakes it.
+const ROUND: Duration = Duration::from_micros(crosstap_timing::HEARTBEAT_US);
 /// How long a live tap that has stopped waits for its acks. A failover fits in it.
 const FINAL_ACK_WAIT: Duration = Duration::from_micros(crosstap_timing::FINAL_ACK_WAIT_US);
 /// How long a recorded tap tries to reach its first node. A live one never gives up.

@@ -19,6 +19,8 @@ const SMALL_MESSAGE_BYTES: usize = 128 << 10;
 pub(super) struct Sender {
     /// In order.
     shards: Vec<ShardId>,
+    /// No shard lacks time before this. It spares each heartbeat of an idle link a walk through the shards' queues.
+    caught_up_us: u64,
     /// What it has asked for since its last turn.
     asked: Option<Place>,
     /// Whether the node has said that the turn has to wait.
@@ -35,6 +37,7 @@ impl Sender {
     }
 
     pub fn add(&mut self, shard: ShardId) {
+        self.caught_up_us = 0;
         self.shards.insert(self.shards.partition_point(|&other| other < shard), shard);
     }
 
@@ -80,7 +83,9 @@ impl Sender {
         grid: Grid,
     ) -> Option<ToNode> {
         let turn = self.turn.take();
-        let first = self.first_unsent(queues, until_us).filter(|_| !turn.is_some_and(Turn::is_over));
+        let first = self.first_unsent(queues, until_us);
+        self.caught_up_us = first.map_or(until_us, |(step_start_us, _)| step_start_us);
+        let first = first.filter(|_| !turn.is_some_and(Turn::is_over));
         let Some(from @ (step_start_us, _)) = first else { return turn.map(|_| ToNode::Yield) };
         if turn.is_none() {
             // It asks anew after a takeover, since the node then lacks older slices and may be waiting for just those.
@@ -114,6 +119,9 @@ impl Sender {
     }
 
     fn first_unsent(&self, queues: &[ShardQueue], until_us: u64) -> Option<Place> {
+        if until_us <= self.caught_up_us {
+            return None;
+        }
         let places = self.shards.iter().map(|&shard| (queues[shard.index()].sent_us, shard));
         places.min().filter(|&(step_start_us, _)| step_start_us < until_us)
     }
