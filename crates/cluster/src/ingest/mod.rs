@@ -80,6 +80,7 @@ impl Ingest {
             (ToNode::Holding(holding), _) => return self.sessions.handle_holding(cx, link, holding),
             (ToNode::Heartbeat(beat), Some(RegisteredFeed { tap, incarnation })) => {
                 self.sessions.handle_heartbeat(link, &beat);
+                self.turns.handle_heartbeat(link, cx.now);
                 self.refusals.handle_counters(tap, &beat.counters, cx.now);
                 let own = &cx.cluster.taps[usize::from(tap)];
                 if let Some(feed) = own.feed.filter(|_| own.incarnation == incarnation) {

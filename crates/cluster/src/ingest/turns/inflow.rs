@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use crosstap_timing::{LINK_TIMEOUT_US, SECOND, SteadyTime};
 
 use super::ClusterSize;
+use super::stutter::Stutter;
 use crate::node::LinkId;
 
 /// Copies come on a stream from each node, and a large one on this many more. As many turns leave them half the link.
@@ -35,6 +36,7 @@ pub(super) struct Inflow {
     best_at: SteadyTime,
     busy_since: Option<SteadyTime>,
     busy_us: u64,
+    pub stutter: Stutter,
 }
 
 struct Flight {
@@ -45,7 +47,7 @@ struct Flight {
 impl Inflow {
     pub fn is_full(&self, ClusterSize { taps, nodes, step_us }: ClusterSize) -> bool {
         let for_copies = nodes + EXTRA_COPY_STREAMS;
-        let for_tap_links = (TURNS_PER_TAP * taps).div_ceil(nodes.max(1));
+        let for_tap_links = self.stutter.senders((TURNS_PER_TAP * taps).div_ceil(nodes.max(1)));
         let for_distance = (IDLE_ONE_IN * self.round_trip_us * taps).div_ceil(step_us);
         self.turns.len() as u64 >= for_copies.max(for_tap_links).max(for_distance)
     }

@@ -4,6 +4,7 @@
 
 mod inflow;
 mod room;
+mod stutter;
 #[cfg(test)]
 mod tests;
 
@@ -61,6 +62,8 @@ struct Link {
     /// The last step that it has asked for, and that step's size.
     step: Option<(u64, u64)>,
     held: Held,
+    /// When its last heartbeat came, unless slices may have held up the next.
+    heartbeat_at: Option<SteadyTime>,
     standing: Turn,
     state: State,
 }
@@ -114,6 +117,7 @@ impl Turns {
                 round_trip_us: ROUND_TRIP_US,
                 step: None,
                 held: Held::default(),
+                heartbeat_at: None,
                 standing: Turn::default(),
                 state,
             },
@@ -151,8 +155,15 @@ impl Turns {
         }
     }
 
+    pub fn handle_heartbeat(&mut self, id: LinkId, now: SteadyTime) {
+        if let Some(last) = self.links.get_mut(&id).and_then(|link| link.heartbeat_at.replace(now)) {
+            self.inflow.stutter.handle_interval(now - last, now);
+        }
+    }
+
     pub fn handle_data(&mut self, id: LinkId, data: &Data, now: SteadyTime) -> Result<(), OutOfTurn> {
         let link = self.links.get_mut(&id).ok_or(OutOfTurn)?;
+        link.heartbeat_at = None;
         // A message's slices share its memory, which is freed with the last of them.
         let last_shard = data.parts.iter().map(|part| part.shard).max().unwrap_or(ShardId(0));
         self.room.hold(&mut link.held, (data.step_start_us, last_shard), data.cost_bytes())?;

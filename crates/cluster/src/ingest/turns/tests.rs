@@ -240,3 +240,29 @@ fn data_is_refused_without_a_turn_and_from_a_tap_that_keeps_sending_other_steps_
     });
     assert_eq!(refused, Some(18));
 }
+
+/// How many of 42 taps one of three nodes gives a turn, after so many seconds of heartbeats. One in four is
+/// lost if `is_lossy` says so, of a tap and that second.
+fn senders_after(seconds: u64, is_lossy: impl Fn(LinkId, u64) -> bool) -> usize {
+    let size = ClusterSize { taps: 42, nodes: 3, step_us: 2 * SECOND };
+    let (mut turns, mut now) =
+        (Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size), SteadyTime::ZERO);
+    turns.handle_progress(Some(place(0)));
+    for link in 0..size.taps {
+        turns.open(link, now);
+        turns.end_turn(link, now);
+        turns.handle_ask(link, Tap::default().ask(), now);
+    }
+    for beat in 0..4 * seconds {
+        now += HEARTBEAT_US;
+        let heard = (0..size.taps).filter(|&link| (beat + link) % 4 != 0 || !is_lossy(link, beat / 4));
+        heard.for_each(|link| turns.handle_heartbeat(link, now));
+    }
+    std::iter::from_fn(|| turns.poll(now)).count()
+}
+
+#[test]
+fn fewer_taps_send_while_the_nodes_link_loses_heartbeats() {
+    assert_eq!([0, 3, 70].map(|seconds| senders_after(seconds, |_, second| second < 10)), [28, 6, 28]);
+    assert_eq!(senders_after(10, |tap, _| tap < 6), 28, "one site's link is not the node's");
+}
