@@ -22,7 +22,6 @@ Worst first.
 | Whether the 2 s before a live pipe's first start count as its gap is a race | [gaps](bugs/feed-gap-too-small.md) |
 | With 120 or 200 nodes on a machine that is short of processor, the leader can change again and again after a leader's death | [many nodes](idle-links-and-many-nodes.md) |
 | In the simulator, a site cut of 20 s makes records up to 7 s late on links with twice the usual traffic's room. With links a fifth too narrow, records become partial in 2 seeds of 5 | [turns](turns.md) |
-| A leader on a lossy link can propose to fence a sound node: `half-lossy-leader` failed 1 run of 5 | [lossy links](bugs/node-on-a-lossy-link.md) |
 | A live agent that is stopped while its rings fill loses a few hundred frames. The batches are marked | [several cores](live-cores.md) |
 | A report of over three hours misses a late summary until the leader has checked that digest again | [digests](digests.md) |
 | Drop counts are lost without a mark if the sink is away for over an hour and the leader changes | [summaries](figures-in-summaries.md) |

@@ -30,4 +30,10 @@ So a tester's one late run of 13 has not been reproduced, nor explained. A lossy
 
 The runs showed another fault: a lossy *leader* fenced sound nodes, in one run of two. It did so before a voter's report could say that the node was still heard, so it now waits for one.
 Then it did so in one run of four, probably because the voter had to hear the leader too. That is no longer asked. In one of the five runs since, the request to take over itself took over a second,
-and the leader went on to propose a fencing. That made no record late, but it fails the scenario.
+and the leader went on to propose a fencing. That made no record late, but it failed the scenario.
+
+**Its cause** was that a leader which had asked another to take over still counted as leading until its lease ran out, 1.6 s later, while the controller held back for only 1 s.
+Its proposal would even have been passed on to the next leader. And entries that trickled through put off the election that follows a lost request.
+
+**Fix.** It now counts as no leader from the moment that it steps down, and falls silent a round trip later, as one on a narrow link already did (`consensus/src/resign.rs`).
+`a_leader_whose_request_to_take_over_is_lost_stops_leading_at_once` failed before. A longer wait in the controller would only have made the race rarer, and would delay fencing where no voter can take over.

@@ -13,8 +13,9 @@ use openraft::async_runtime::WatchReceiver;
 
 use crate::Machine;
 use crate::boot::is_quorum;
+use crate::driver::Local;
 use crate::membership::{hand_over, has_answered};
-use crate::rpc::Dialer;
+use crate::resign::{await_successor, resign};
 use crate::types::{Name, Raft, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -27,8 +28,6 @@ const FIRST_ENTRY: Duration = Duration::from_micros(2 * crosstap_timing::NEW_LIN
 const DISK_FACTOR: u32 = 4;
 /// Patience doubles with each stepping down, in case every leader fares the same, until no entry was slow for this long.
 const MEMORY: Duration = Duration::from_secs(300);
-/// How long it then stays out of elections, which its longer log would win.
-const STAND_BACK: Duration = Duration::from_secs(4);
 /// For how long a voter counts as running after its last answer. On a narrow link, answers cease before an entry is overdue.
 const ANSWER_MEMORY: Duration = Duration::from_secs(3);
 /// For how long a voter's disk counts as slow after it has said so.
@@ -49,7 +48,7 @@ impl SlowDisks {
     }
 }
 
-pub async fn watch<M: Machine>(raft: &Raft<M>, dialer: &Dialer) -> Infallible {
+pub async fn watch<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Infallible {
     let mut backlog = Backlog::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
@@ -63,30 +62,13 @@ pub async fn watch<M: Machine>(raft: &Raft<M>, dialer: &Dialer) -> Infallible {
         if !backlog.check(log) {
             continue;
         }
-        if others_could_lead(&metrics, &dialer.slow_disks) {
+        if others_could_lead(&metrics, &local.dialer.slow_disks) && resign(local, raft) {
             tracing::warn!("this node leads, and steps down: its entries do not reach most voters in time");
             backlog.step_down();
-            stand_back(raft);
             hand_over(raft, None).await;
-            // There may be no heir, and then any message that trickles through would put the election off.
-            dialer.is_mute.send_replace(true);
-            _ = raft
-                .wait(Some(STAND_BACK))
-                .metrics(|metrics| !metrics.state.is_leader(), "a successor")
-                .await;
-            dialer.is_mute.send_replace(false);
+            await_successor(local, raft, Duration::ZERO).await;
         }
     }
-}
-
-/// An heir that lacks entries declines. Heartbeats cease all the same, and this has the others elect one of their own.
-pub fn stand_back<M: Machine>(raft: &Raft<M>) {
-    let raft = raft.clone();
-    raft.runtime_config().elect(false);
-    tokio::spawn(async move {
-        tokio::time::sleep(STAND_BACK).await;
-        raft.runtime_config().elect(true);
-    });
 }
 
 /// A voter that is far behind counts, since it can vote, and the leader's link may be why it is behind.

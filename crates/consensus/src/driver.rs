@@ -46,6 +46,8 @@ pub struct Local<M: Machine> {
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
     pub leader: watch::Sender<Option<String>>,
+    /// Set from when this node steps down until Raft has another leader.
+    pub has_resigned: watch::Sender<bool>,
     pub voters: watch::Sender<Vec<String>>,
     pub readiness: watch::Sender<Readiness>,
     /// The tenures that the store has confirmed.
@@ -77,6 +79,7 @@ impl<M: Machine> Local<M> {
             stored_tenures: watch::Sender::new(tenures),
             raft: OnceLock::new(),
             leader: watch::Sender::new(None),
+            has_resigned: watch::Sender::new(false),
             voters: watch::Sender::default(),
             readiness: watch::Sender::new(Readiness::Waiting("the node has only just started".into())),
             failure: watch::Sender::new(None),
@@ -85,6 +88,14 @@ impl<M: Machine> Local<M> {
 
     pub fn fail(&self, error: Error) {
         self.failure.send_replace(Some(error));
+    }
+
+    pub fn publish_leader(&self, leader: Option<&Name>) {
+        let has_resigned = self.has_resigned.borrow();
+        let leader = leader.filter(|&name| *name != self.name || !*has_resigned).map(Name::to_string);
+        if publish(&self.leader, leader.clone()) {
+            tracing::info!(leader = leader.as_deref().unwrap_or("none"), "the leader changed");
+        }
     }
 
     pub fn set_standing(&self, readiness: Readiness) {
@@ -194,7 +205,7 @@ impl<M: Machine> Driver<M> {
             }
             tokio::select! {
                 never = membership::reconcile(local, raft) => never,
-                never = crate::backlog::watch(raft, &local.dialer) => never,
+                never = crate::backlog::watch(local, raft) => never,
             }
         };
         tokio::select! {
@@ -286,9 +297,6 @@ async fn follow_leader<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Error {
         // A sole voter is its own quorum, and nothing refreshes its time of contact.
         let is_alone = metrics.state.is_leader() && metrics.membership_config.voter_ids().count() == 1;
         let in_touch = is_alone || contact.as_ref().is_some_and(|at| at.elapsed() < LEADER_SILENCE);
-        let leader = metrics.current_leader.as_ref().filter(|_| in_touch).map(Name::to_string);
-        if publish(&local.leader, leader.clone()) {
-            tracing::info!(leader = leader.as_deref().unwrap_or("none"), "the leader changed");
-        }
+        local.publish_leader(metrics.current_leader.as_ref().filter(|_| in_touch));
     }
 }

@@ -10,6 +10,7 @@ mod driver;
 mod machine;
 mod membership;
 mod propose;
+mod resign;
 mod rpc;
 mod store;
 mod types;
@@ -161,7 +162,8 @@ impl<M: Machine> Consensus<M> {
         self.local.state.clone()
     }
 
-    /// The leader, while this node hears it, or is it and hears a quorum. This is a hint and no lease.
+    /// The leader, while this node hears it, or is it, hears a quorum and has not stepped down.
+    /// This is a hint and no lease.
     pub fn leader(&self) -> watch::Receiver<Option<String>> {
         self.local.leader.subscribe()
     }

@@ -8,7 +8,6 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, RaftMetrics};
 use tokio::sync::watch;
 
-use crate::backlog::{others_could_lead, stand_back};
 use crate::boot::{Boot, is_majority, is_quorum};
 use crate::driver::Local;
 use crate::types::{Address, Membership, Name, Raft, Types};
@@ -26,16 +25,6 @@ impl<M: Machine> Consensus<M> {
     /// Those whose votes count now. A voter of [`Machine::peers`] joins them only once it has caught up, is fit and is marked.
     pub fn voters(&self) -> watch::Receiver<Vec<String>> {
         self.local.voters.subscribe()
-    }
-
-    /// If this node leads, asks another voter to take over: `heir`, unless that is behind or not given.
-    pub async fn step_down(&self, heir: Option<&str>) {
-        if let Some(raft) = self.local.raft.get().filter(|raft| raft.is_leader()) {
-            if others_could_lead(&raft.metrics().borrow_watched(), &self.local.dialer.slow_disks) {
-                stand_back(raft);
-            }
-            hand_over(raft, heir).await;
-        }
     }
 
     /// Resolves once the group does without this node's vote. A voter that [`Machine::peers`] no longer lists must
