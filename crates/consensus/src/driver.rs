@@ -181,7 +181,7 @@ impl<M: Machine> Driver<M> {
         let (stands_back, has_founded) = (boot.can_be_succeeded, boot.has_founded);
         let config = raft_config(local.gate.try_open(own_log.as_ref()) && !stands_back)?;
 
-        let network = Network::new(local.dialer.clone());
+        let network = Network::new(local.dialer.clone(), local.voters.subscribe());
         let raft = Raft::new(local.name.clone(), config, network, local.store.clone(), self.machine).await;
         let raft = raft.map_err(Error::failed)?;
         let raft = local.raft.get_or_init(|| raft);

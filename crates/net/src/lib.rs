@@ -8,6 +8,7 @@
 //! [`AdminClient`] speaks the `Admin` service.
 
 mod admin;
+mod background;
 mod client;
 mod direct;
 mod handshake;
@@ -20,6 +21,7 @@ mod tls;
 mod trust;
 
 pub use admin::{AdminClient, MAX_ADMIN_FRAME_BYTES};
+pub use background::Background;
 pub use client::{Client, Retry, Session, Target};
 pub use crosstap_config::Identity;
 pub use handshake::LinkMessages;

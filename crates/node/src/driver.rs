@@ -1,6 +1,7 @@
 //! Feeds the node's logic and carries out what it asks for.
 
 mod dark_taps;
+mod proposals;
 
 use std::collections::HashMap;
 use std::fs;
@@ -22,6 +23,7 @@ use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
 use self::dark_taps::DarkTapsFile;
+use self::proposals::Proposals;
 use crate::copies::Peers;
 use crate::handle::Event;
 use crate::listener::Services;
@@ -48,6 +50,7 @@ pub struct Driver {
     pub refusal: Option<String>,
     pub reporter: Reporter,
     pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
+    pub proposals: Proposals,
 }
 
 impl Driver {
@@ -147,9 +150,9 @@ impl Driver {
                 Output::Report(report) => self.reporter.send(self.node.cluster(), self.me, &report),
                 Output::Propose(command) => {
                     let consensus = self.services.consensus.clone();
-                    tokio::spawn(
-                        async move { consensus.propose(StoredCommand::from(command)).await.is_ok() },
-                    );
+                    self.proposals.start(command, |command| async move {
+                        _ = consensus.propose(StoredCommand::from(command)).await
+                    });
                 }
                 Output::StepDown { heir } => {
                     let heir = heir.map(|node| self.node.cluster().member(node).spec.name.clone());

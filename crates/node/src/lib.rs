@@ -228,6 +228,7 @@ async fn join_and_serve(
         witnesses: Peers::new(tls.clone()),
         sink,
         refusal: None,
+        proposals: Default::default(),
         reporter: Reporter::new(tls),
         taps: Default::default(),
     };

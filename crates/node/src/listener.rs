@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::net::IpAddr;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::time::Duration;
 
 use crosstap_cluster::node::LinkId;
 use crosstap_config::Config;
 use crosstap_consensus::Consensus;
-use crosstap_net::{Identity, Service, Tls};
+use crosstap_net::{Background, Identity, Service, Tls};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::disk::Disk;
@@ -60,7 +60,9 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
     let Some(handshake) = address.as_ref().ok().and_then(|address| UNDER_WAY.take(address.ip())) else {
         return tracing::debug!("turned {address:?} away: too many handshakes are under way");
     };
-    let accepted = tls.accept(socket).await;
+    // A new leader is called by every node at once, and must keep up its heartbeats meanwhile.
+    static BACKGROUND: LazyLock<Background> = LazyLock::new(Background::default);
+    let accepted = BACKGROUND.run(tls.accept(socket)).await;
     drop(handshake);
     let (identity, service, link) = match accepted {
         Ok(accepted) => accepted,

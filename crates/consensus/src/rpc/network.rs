@@ -4,6 +4,7 @@ use std::io;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use crosstap_net::Background;
 use crosstap_timing::{NEW_LINK_US, ROUND_TRIP_US};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
@@ -12,6 +13,7 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
+use tokio::sync::watch;
 
 use super::{Dialer, Patience, Request, Response};
 use crate::boot::CAMPAIGN_LIMIT;
@@ -20,13 +22,16 @@ use crate::types::{Address, Name, Snapshot, SnapshotData, Types, Vote};
 #[derive(Clone)]
 pub struct Network {
     dialer: Arc<Dialer>,
+    voters: watch::Receiver<Vec<String>>,
+    /// Calls to nodes without a vote give way, since a leader keeps its office only while its calls to voters are quick.
+    learner_calls: Arc<Background>,
     /// This node's latest candidacy, and when it first asked anyone for that vote.
     campaign: Arc<Mutex<Option<(Vote, Instant)>>>,
 }
 
 impl Network {
-    pub fn new(dialer: Arc<Dialer>) -> Self {
-        Self { dialer, campaign: Arc::default() }
+    pub fn new(dialer: Arc<Dialer>, voters: watch::Receiver<Vec<String>>) -> Self {
+        Self { dialer, voters, learner_calls: Arc::default(), campaign: Arc::default() }
     }
 
     /// Whether answers to this candidacy still count. The first call for it starts its clock.
@@ -55,11 +60,11 @@ pub struct Client {
 
 impl Client {
     async fn call(&self, request: Request, option: &RPCOption) -> Result<Response, Unreachable<Types>> {
-        self.network
-            .dialer
-            .call(&self.peer, &self.address, &request, patience(&request, option))
-            .await
-            .map_err(|error| Unreachable::new(&error))
+        let Network { dialer, voters, learner_calls, .. } = &self.network;
+        let call = dialer.call(&self.peer, &self.address, &request, patience(&request, option));
+        let is_voter = voters.borrow().iter().any(|voter| voter == self.peer.as_str());
+        let response = if is_voter { call.await } else { learner_calls.run(call).await };
+        response.map_err(|error| Unreachable::new(&error))
     }
 
     async fn ask_vote(

@@ -30,3 +30,22 @@ fn a_leader_that_has_handed_over_stays_out_of_elections_for_a_while_and_then_sta
         leads_within(2 * STAND_BACK, &|now| now == leader) && began.elapsed() >= STAND_BACK
     });
 }
+
+/// Its lease outlasts the request by over a second. A node that led meanwhile would go on deciding, and its proposals
+/// would reach the next leader.
+#[test]
+fn a_leader_whose_request_to_take_over_is_lost_stops_leading_at_once() {
+    let mut cluster = Cluster::running(3, 0);
+    wait_until("a leader has stopped within its lease", || {
+        cluster.heal();
+        cluster.add(0);
+        cluster.converge(0..3);
+        let (leader, _) = cluster.roles(3);
+        let (consensus, began) = (cluster.node(leader), Instant::now());
+        let leads = || cluster.leader_seen_by(leader) == Some(leader);
+        let has_led = leads();
+        cluster.isolate(&[leader]);
+        cluster.join(cluster.spawn(leader, async move { consensus.step_down(None).await }));
+        has_led && !leads() && began.elapsed() < Duration::from_micros(crosstap_timing::ELECTION_MAX_US)
+    });
+}
