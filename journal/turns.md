@@ -58,6 +58,24 @@ If copies are slow there, lower it first.
 
 With links a fifth too narrow for 96 s (`none --headroom 0.8`), the worst delay was 74 to 93 s with the limit and 70 to 78 s without. Two seeds of five had partial records either way, which we did not trace.
 
+## Turns that drive a link into loss
+Three nodes took 2 M packets/s from 42 taps. Then each node's link was narrowed for 60 s to two thirds of its load, by a token bucket with 100 ms of queue.
+The rule for taps' own links gives 28 turns there. BBR does not slow down for loss, so Raft's and the taps' heartbeats stalled for seconds. Each figure is one run, on a busy machine.
+
+| | Packets dropped on one link | Nodes fenced | Commits behind at the end, s |
+|---|--:|--:|--:|
+| Cubic, 28 turns | 2% | 1 | 60 |
+| BBR, 28 turns | 57% | 5 | 58 |
+| BBR, 12 turns | 38% | 6 | 56 |
+| BBR, 6 turns | 17% | 0 | 28 |
+| BBR, halved while heartbeats are late, down to 6 | 29%; 34% | 0; 4 | 56; 56 |
+| BBR, halved while copies queue up | 27%; 37% | 1; 6 | 50; 58 |
+| **BBR, both rules** | 13%; 14%; 17% | 0; 0; 0 | 26; 26; 32 |
+
+The link alone makes 22 s. With both rules no leader was lost. A fixed six would do as well here, but would starve a cluster whose taps have modest links.
+Late heartbeats (`ingest/turns/stutter.rs`) tell the two apart, and change nothing with 21 nodes and 140 taps, where that rule is not the one that counts.
+A pause of the node passes for stutter too, and the turns then take up to 25 s to come back.
+
 ## Costs and checks
 - An idle link carries four messages a second from the node, where credit made it eight. The processor time was not measured.
 - An hour of sparse traffic, `carrier,taps=3,pps=20,packets=20,duration=60m`, replays into three local nodes in 0.9, 1.2 and 1.6 s, against 1.1, 1.1 and 1.3 s with credit. The machine was busy, and the builds differ in more than turns.
