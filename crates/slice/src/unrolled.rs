@@ -15,12 +15,12 @@ macro_rules! unrolled {
     }};
 }
 
-/// Calls `each` for the places below `len`. That is at most 64, and nearly always just so many.
+/// Calls `each` for the places below `len`. It is quickest for a whole group's.
 #[inline(always)]
 pub fn for_each_place(len: usize, mut each: impl FnMut(usize)) {
     const USUAL: usize = u64::BITS as usize;
     const AT_ONCE: usize = 8;
-    if len < USUAL {
+    if len != USUAL {
         for at in 0..len {
             each(at);
         }

@@ -56,3 +56,37 @@ impl Survey {
         );
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Segment, vector_levels};
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::{Sharding, StepSorter};
+
+    #[test]
+    fn groups_leave_the_notes_of_single_packets() {
+        const ORIGIN_US: u64 = 1 << 50;
+        for level in vector_levels() {
+            let (rng, mut expected) = (&mut StdRng::seed_from_u64(1), Activity::default());
+            let mut sorter = StepSorter::new(Sharding::new([1; 16], 300));
+            sorter.level = level;
+            sorter.begin(ORIGIN_US);
+            for time_us in ORIGIN_US..ORIGIN_US + 5000 {
+                let flags = *[Flags::ACK, Flags::ACK, Flags::SYN, Flags::FIN].choose(rng).unwrap();
+                let segment =
+                    Segment { flags, len: *[0, 9, 1 << 16].choose(rng).unwrap(), ..Segment::default() };
+                let packet =
+                    Parsed::from(&Packet { key: FlowKey::V4([rng.random_range(0..40); _]), segment });
+                expected.handle_packet(&packet, time_us);
+                *sorter.next_place() = packet;
+                sorter.accept(time_us);
+                if rng.random_ratio(1, 200) {
+                    assert!(sorter.activity().connections().eq(expected.connections()), "{level:?}");
+                    assert!(sorter.activity().starts_us().eq(expected.starts_us()), "{level:?}");
+                }
+            }
+        }
+    }
+}
