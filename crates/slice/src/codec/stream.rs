@@ -2,6 +2,7 @@
 //!
 //! Vectors work out where each packet's bits go. So the loop that stores them has no branch, whatever the lanes' lengths.
 
+use std::hint::select_unpredictable as select;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
@@ -12,8 +13,8 @@ use fearless_simd::{u8x64, u64x8};
 use super::bits::{BitWriter, WORD_BITS, low_bits};
 use super::block::{Block, Column, Part, SLOTS, load, store, symbol, vectors};
 use super::codes::WIDE_BITS;
-use super::fields::{Field, numbers_bits};
-use super::symbols::{classes, clocks, shape};
+use super::fields::{Class, Field, numbers_bits};
+use super::symbols::{clocks, number, shape};
 use super::write_tables::word;
 
 /// So many bytes are copied at once. As many are spare at each end of a stream.
@@ -50,12 +51,28 @@ impl Packer {
     /// Writes the slots before `end`, which have been looked up. So has that slot itself.
     #[inline(always)]
     pub fn pack_shapes<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut Stream) {
-        self.pack(simd, &block.shapes, end, out, |out, slot| fill_shape_gap(out, block, slot));
+        self.pack(
+            simd,
+            &block.shapes,
+            &shape::FIELDS,
+            end,
+            out,
+            #[inline(always)]
+            |slot, field, class| shape_number(block, slot, field, class),
+        );
     }
 
     #[inline(always)]
     pub fn pack_clocks<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut Stream) {
-        self.pack(simd, &block.clocks, end, out, |out, slot| fill_clocks_gap(out, block, slot));
+        self.pack(
+            simd,
+            &block.clocks,
+            &clocks::FIELDS,
+            end,
+            out,
+            #[inline(always)]
+            |slot, field, class| clocks_number(block, slot, field, class),
+        );
     }
 
     #[inline(always)]
@@ -63,15 +80,25 @@ impl Packer {
         &mut self,
         simd: S,
         part: &Part<N>,
+        fields: &[Field; N],
         end: usize,
         out: &mut Stream,
-        fill_gap: impl Fn(&mut Stream, usize),
+        held: impl Fn(usize, usize, Class) -> u32,
     ) {
         self.place(simd, part, end + 1, &mut out.starts);
         self.store::<S>(end + 1, out);
         self.gaps[end / 64] &= (1 << (end % 64)) - 1;
         for (at, &gaps) in self.gaps[..=end / 64].iter().enumerate() {
-            set_bits(gaps).for_each(|bit| fill_gap(out, 64 * at + bit));
+            for slot in set_bits(gaps).map(|bit| 64 * at + bit) {
+                assert!((1..SLOTS - 1).contains(&slot));
+                out.fill_gap(
+                    part,
+                    fields,
+                    slot,
+                    #[inline(always)]
+                    |field, class| held(slot, field, class),
+                );
+            }
         }
     }
 
@@ -163,18 +190,31 @@ impl Stream {
         little_endian(own >> (bit % 8) | next << (8 - bit % 8)).bitcast()
     }
 
-    /// Writes all of a packet for which a gap was left.
+    /// Writes all of a packet for which a gap was left. `held` gives the number that a field has in a class.
     #[inline(always)]
-    fn fill_gap<const N: usize>(&mut self, part: &Part<N>, fields: &[Field; N], slot: usize, raws: Raws<N>) {
+    fn fill_gap<const N: usize>(
+        &mut self,
+        part: &Part<N>,
+        fields: &[Field; N],
+        slot: usize,
+        held: impl Fn(usize, Class) -> u32,
+    ) {
         let after = self.starts[slot + 1] as usize / 8;
         let later: [u8; 8] = *self.bytes[after..].first_chunk().expect("it has spare bytes");
-        let (word, mut out) =
-            (part.found[slot], BitWriter::resume(&mut self.bytes, self.starts[slot] as usize));
-        let symbol_bits = if word & word::NOT_LISTED == 0 { 0 } else { numbers_bits(fields, N) };
-        out.put((word >> word::BITS_SHIFT).into(), (word & word::LEN) - symbol_bits);
-        out.put(low_bits(part.symbols[slot].into(), symbol_bits).into(), symbol_bits);
+        let mut out = BitWriter::resume(&mut self.bytes, self.starts[slot] as usize);
+        let (word, own) = (part.found[slot], part.symbols[slot]);
+        let unlisted = u64::from(own & symbol::CLASSES)
+            .wrapping_shl((word & word::LEN).wrapping_sub(numbers_bits(fields, N)));
+        let unlisted = select(word & word::NOT_LISTED == 0, 0, unlisted);
+        out.put(u64::from(word >> word::BITS_SHIFT) | unlisted, word & word::LEN);
+        let mut left = own >> symbol::WIDTH_SHIFT;
         unrolled!(for at in 0..N {
-            out.put(raws[at].0.into(), raws[at].1);
+            if left > 0 {
+                let class = fields[at][number(fields, own, at)];
+                let raw = held(at, class).wrapping_sub(class.base as u32);
+                out.put(low_bits(raw.into(), class.width.into()).into(), class.width.into());
+                left -= u32::from(class.width);
+            }
         });
         out.rejoin(later);
     }
@@ -185,43 +225,22 @@ fn little_endian<S: Simd>(words: u64x8<S>) -> u64x8<S> {
     if cfg!(target_endian = "big") { words.swap_bytes() } else { words }
 }
 
-/// Each field's raw bits and their width, for a symbol that is wide or not listed.
-type Raws<const N: usize> = [(u32, u32); N];
-
-#[inline(never)]
-fn fill_shape_gap(out: &mut Stream, block: &Block, slot: usize) {
-    let (own, last, unit) =
-        (block.packet(slot).shape, block.packet(slot - 1).shape, block.units[slot].max(1));
-    let mut origins: [u32; 8] = std::array::from_fn(|at| last[at] & shape::LASTING[at]);
-    origins[shape::END] = last[shape::END].wrapping_add(own[shape::LEN]);
-    let scale = |bytes: u32| (bytes as i32 / unit as i32) as u32;
-    let raws = raws(&shape::FIELDS, block.shapes.symbols[slot], [own, last, origins], scale);
-    out.fill_gap(&block.shapes, &shape::FIELDS, slot, raws);
-}
-
-#[inline(never)]
-fn fill_clocks_gap(out: &mut Stream, block: &Block, slot: usize) {
-    let (own, last) = (block.packet(slot).clocks, block.packet(slot - 1).clocks);
-    let ticks = ((own[clocks::TIME] - last[clocks::TIME]) * clocks::TICKS_PER_US.0) >> clocks::TICKS_PER_US.1;
-    let scale = |change: u32| change.wrapping_sub(ticks);
-    let raws = raws(&clocks::FIELDS, block.clocks.symbols[slot], [own, last, [0; _]], scale);
-    out.fill_gap(&block.clocks, &clocks::FIELDS, slot, raws);
-}
-
-/// Classes of changes count from `last`, and classes of values from `origins`.
 #[inline(always)]
-fn raws<const N: usize>(
-    fields: &[Field; N],
-    symbol: u32,
-    [own, last, origins]: [[u32; N]; 3],
-    scale: impl Fn(u32) -> u32,
-) -> Raws<N> {
-    let (classes, mut raws) = (classes(fields, symbol), [(0, 0); N]);
-    unrolled!(for at in 0..N {
-        let (class, width) = (classes[at], classes[at].width.into());
-        let number = own[at].wrapping_sub(if class.is_change { last[at] } else { origins[at] });
-        let number = if class.is_scaled { scale(number) } else { number };
-        raws[at] = (low_bits(number.wrapping_sub(class.base as u32).into(), width), width);
-    });
-    raws
+fn shape_number(block: &Block, slot: usize, field: usize, class: Class) -> u32 {
+    let values = &block.shapes.values;
+    let (own, last) = (values[field][slot], values[field][slot - 1]);
+    let origin = match field {
+        shape::END => last.wrapping_add(values[shape::LEN][slot]),
+        _ => last & shape::LASTING[field],
+    };
+    let bytes = own.wrapping_sub(select(class.is_change, last, origin));
+    if class.is_scaled { (bytes as i32 / block.units[slot].max(1) as i32) as u32 } else { bytes }
+}
+
+#[inline(always)]
+fn clocks_number(block: &Block, slot: usize, field: usize, class: Class) -> u32 {
+    let values = &block.clocks.values;
+    let pause = values[clocks::TIME][slot] - values[clocks::TIME][slot - 1];
+    let ticks = select(class.is_scaled, (pause * clocks::TICKS_PER_US.0) >> clocks::TICKS_PER_US.1, 0);
+    values[field][slot].wrapping_sub(select(class.is_change, values[field][slot - 1], 0)).wrapping_sub(ticks)
 }

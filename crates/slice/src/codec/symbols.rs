@@ -132,7 +132,7 @@ pub mod clocks {
 
 /// The number of one field's class in a symbol.
 #[inline(always)]
-fn number(fields: &[Field], symbol: u32, at: usize) -> usize {
+pub fn number(fields: &[Field], symbol: u32, at: usize) -> usize {
     low_bits((symbol >> numbers_bits(fields, at)).into(), number_bits(fields[at])) as usize
 }
 

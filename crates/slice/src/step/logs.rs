@@ -15,8 +15,8 @@ pub struct Logs {
     /// The allocator gives a larger chunk a page of its own, of which up to a third is wasted.
     rows: Lists<Row, 512>,
     /// About a tenth of the packets bring an opening, and as many an extra.
-    openings: Lists<Opening, 128>,
-    extras: Lists<Extra, 256>,
+    openings: Lists<Opening, 256>,
+    extras: Lists<Extra, 512>,
     /// How many openings each shard has.
     opened: Vec<u32>,
     size: StepSize,
