@@ -1,19 +1,21 @@
-//! Keyed, prefix-preserving pseudonyms for subscribers' addresses, by ipcrypt-pfx (draft-denis-ipcrypt).
+//! Keyed, prefix-preserving pseudonyms for subscribers' addresses.
 //!
 //! A subscriber's address keeps the bits of its subscriber prefix and takes the rest from its encryption. So no pseudonym
 //! equals an address that is shipped as it is, and two addresses share as many leading bits afterwards as before.
 
+mod cipher;
+
 use std::net::{IpAddr, SocketAddr};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use aws_lc_rs::hmac;
+use cipher::{Cipher, Key};
 use crosstap_record::Record;
 use crosstap_report::RecordFilter;
-use ipcrypt_rs::IpcryptPfx;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 pub struct Pseudonyms {
-    cipher: IpcryptPfx,
+    cipher: Cipher,
     /// Sorted, and none within another.
     subscribers: Vec<IpNet>,
     fingerprint: String,
@@ -22,11 +24,10 @@ pub struct Pseudonyms {
 impl Pseudonyms {
     /// `key` is 64 hexadecimal digits. Without `subscribers`, every address is a subscriber's.
     pub fn new(key: &str, subscribers: &[IpNet]) -> anyhow::Result<Pseudonyms> {
-        let key: [u8; IpcryptPfx::KEY_BYTES] = hex::FromHex::from_hex(key.trim())
+        let key: Key = hex::FromHex::from_hex(key.trim())
             .ok()
             .context("a key is 64 hexadecimal digits, as `openssl rand -hex 32` prints them")?;
-        let (first_half, second_half) = key.split_at(key.len() / 2);
-        ensure!(first_half != second_half, "a key with two equal halves hides nothing");
+        let cipher = Cipher::new(&key).context("a key with two equal halves hides nothing")?;
 
         let mut subscribers: Vec<IpNet> = match subscribers {
             [] => vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
@@ -37,11 +38,7 @@ impl Pseudonyms {
 
         let listed: String = subscribers.iter().map(|prefix| format!("{prefix} ")).collect();
         let tag = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), listed.as_bytes());
-        Ok(Pseudonyms {
-            cipher: IpcryptPfx::new(key),
-            subscribers,
-            fingerprint: hex::encode(&tag.as_ref()[..8]),
-        })
+        Ok(Pseudonyms { cipher, subscribers, fingerprint: hex::encode(&tag.as_ref()[..8]) })
     }
 
     /// Tells this key and these prefixes from others, and reveals neither.
@@ -72,7 +69,7 @@ impl Pseudonyms {
         let plain = address.to_canonical();
         let before = &self.subscribers[..self.subscribers.partition_point(|prefix| prefix.addr() <= plain)];
         let Some(prefix) = before.last().filter(|prefix| prefix.contains(&plain)) else { return address };
-        let encrypted = crate::as_ipv6(self.cipher.encrypt_ipaddr(plain));
+        let encrypted = self.cipher.encrypt(plain);
         let pseudonym = crate::as_ipv6(prefix.addr()) | (encrypted & crate::as_ipv6(prefix.hostmask()));
         if address.is_ipv4() { pseudonym.to_canonical() } else { pseudonym.into() }
     }
