@@ -360,3 +360,23 @@ tests:
             exp_annotations: {summary: "The spool of tap x cannot keep the packets that are not counted."}
           - exp_labels: {job: crosstap, tap: y, severity: critical}
             exp_annotations: {summary: "The spool of tap y cannot keep the packets that are not counted."}
+
+  - name: a shipper that fails and delivers nothing is stuck, and is no node
+    interval: 1m
+    input_series:
+      - series: 'up{job="crosstap-ship", instance="a"}'
+        values: 1x20
+      - series: 'crosstap_ship_failures_total{job="crosstap-ship", instance="a"}'
+        values: 0+6x20
+      - series: 'crosstap_ship_records_total{job="crosstap-ship", instance="a"}'
+        values: 0+100x8 800x11
+    alert_rule_test:
+      - alertname: CrosstapNoLeader
+        eval_time: 9m
+      - alertname: CrosstapShipperStuck
+        eval_time: 9m
+      - alertname: CrosstapShipperStuck
+        eval_time: 18m
+        exp_alerts:
+          - exp_labels: {job: crosstap-ship, instance: a, severity: warning}
+            exp_annotations: {summary: "The shipper at a is down or cannot deliver some files, which retention therefore spares."}

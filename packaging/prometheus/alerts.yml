@@ -1,5 +1,5 @@
 # Scrape each cluster's nodes as one job whose name starts with "crosstap", and its console as one whose name also
-# has "console" in it.
+# has "console" in it. The name of the shippers' job has "ship" in it.
 #
 # Only the leader exports crosstap_cluster_* and crosstap_tap_*. The rules drop the instance with `max by`
 # before anything else, so that a change of leader neither repeats an alert nor hides an increase.
@@ -7,14 +7,14 @@ groups:
   - name: crosstap
     rules:
       - alert: CrosstapNoLeader
-        expr: max by (job) (up{job=~"crosstap.*", job!~".*console.*"}) unless max by (job) (crosstap_node_leader) == 1
+        expr: max by (job) (up{job=~"crosstap.*", job!~".*(console|ship).*"}) unless max by (job) (crosstap_node_leader) == 1
         for: 20s
         labels: {severity: critical}
         annotations:
           summary: No node of {{ $labels.job }} leads, so nothing is acknowledged or exported.
 
       - alert: CrosstapNodeUnreachable
-        expr: up{job=~"crosstap.*", job!~".*console.*"} == 0
+        expr: up{job=~"crosstap.*", job!~".*(console|ship).*"} == 0
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -173,6 +173,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Tap {{ $labels.tap }} has dropped packets, or had them refused.
+
+  - name: crosstap-ship
+    rules:
+      - alert: CrosstapShipperStuck
+        expr: >
+          up{job=~"crosstap.*ship.*"} == 0 or crosstap_ship_unreadable_files > 0
+          or increase(crosstap_ship_failures_total[3m]) > 0 and increase(crosstap_ship_records_total[3m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The shipper at {{ $labels.instance }} is down or cannot deliver some files, which retention therefore spares.
 
   # The network's own figures, from the console. Each is of one finished minute, and is absent if it is unknown.
   # Most alerts compare it with the usual one: the median of the last hour's whole minutes.

@@ -5,6 +5,7 @@
 --   CREATE VIEW records AS SELECT *, _path IN (
 --       SELECT _path FROM file('/var/lib/crosstap/records/**/*.parquet', ParquetMetadata) WHERE num_columns = 63
 --   ) AS version_1 FROM file('/var/lib/crosstap/records/**/*.parquet') SETTINGS schema_inference_mode = 'union';
+-- In a database that `crosstap ship` fills, its table `records` serves as it is.
 
 -- The records, where those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
@@ -16,7 +17,7 @@ SELECT * EXCEPT (resumes, is_old), resumes AS resumed_from,
     is_old AS version_1
 FROM (
     -- COLUMNS() stands for nothing where `records` lacks the column.
-    SELECT * EXCEPT '^(resumed_from|partial_scope|version_1)$',
+    SELECT * EXCEPT '^(resumed_from|partial_scope|version_1|ip_version|batch)$',
         coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
         coalesce(COLUMNS('^version_1$'), empty([COLUMNS('^resumed_from$')])) AS is_old
     FROM records

@@ -14,6 +14,8 @@ use crate::pseudonyms::PseudonymArgs;
 
 /// After a signal, the files that were begun get this long to finish, so that the next run repeats nothing.
 const STOP_TIME: Duration = Duration::from_secs(10);
+/// ClickHouse notes when rows expire in 32 bits, which end in 2106.
+const LONGEST_KEEP: Duration = Duration::from_hours(3660 * 24);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -69,7 +71,10 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         keep.is_none() || matches!(destination, Destination::ClickHouse(_)),
         "--keep is only for ClickHouse"
     );
-    ensure!(keep != Some(Duration::ZERO), "a --keep of under a second would delete every record");
+    ensure!(
+        keep.is_none_or(|keep| !keep.is_zero() && keep <= LONGEST_KEEP),
+        "--keep must be from 1s to 3660d"
+    );
     let options = Options {
         name: args.name.unwrap_or_else(|| destination.shipper_name()),
         share: args.share,

@@ -68,8 +68,10 @@ fn summed_metrics_count_everything_once_and_cover_the_alert_rules() {
     let words = rules.split(|c: char| !c.is_ascii_alphanumeric() && c != '_');
     let used: BTreeSet<_> =
         words.filter(|word| word.starts_with("crosstap_") && !word.ends_with('_')).collect();
-    // The console exports these, and its tests check them.
-    let used = used.into_iter().filter(|name| !name.starts_with("crosstap_traffic_"));
+    // The console and the shippers export these, and their tests check them.
+    let used = used
+        .into_iter()
+        .filter(|name| !name.starts_with("crosstap_traffic_") && !name.starts_with("crosstap_ship_"));
     // A finished tap has no lag.
     let absent = used.filter(|name| values(&all, name).is_empty());
     assert_eq!(absent.collect::<Vec<_>>(), ["crosstap_tap_lag_seconds"]);

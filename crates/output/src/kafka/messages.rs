@@ -14,12 +14,19 @@ use crate::target::Packer;
 
 /// A request ends once it has this much, before compression. A broker takes 1 MiB by default.
 const REQUEST_BYTES: usize = 768 << 10;
+/// A little more than most messages take, so that a batch seldom has to move as it grows.
+const MESSAGE_BYTES: usize = 1800;
 
-#[derive(Default)]
 pub struct Messages {
     text: Vec<u8>,
     /// Where each key and its value lie in `text`.
     places: Vec<(Range<usize>, Range<usize>)>,
+}
+
+impl Default for Messages {
+    fn default() -> Messages {
+        Messages { text: Vec::with_capacity(Messages::MOST_RECORDS * MESSAGE_BYTES), places: Vec::new() }
+    }
 }
 
 impl Packer for Messages {

@@ -127,7 +127,7 @@ impl Shipper {
         );
         let mut finder = Finder::new(&self.sink, &self.cursor, registration, self.options.share);
         let mut unreadable = Unreadable::default();
-        let (mut next_round, mut next_tidying) = (Instant::now() + ROUND, Instant::now() + TIDY_INTERVAL);
+        let (mut next_round, mut next_tidying) = (Instant::now() + ROUND, Instant::now());
         while !self.is_stopping() && (self.options.follows || !finder.has_swept_all()) {
             // The first sweep hurries on between the rounds, since it may have a backlog to find.
             if finder.has_swept_all() {
@@ -142,7 +142,7 @@ impl Shipper {
                 self.insist(async || finder.find(now_minute).await.map_err(Failure::passing)).await?;
             unreadable.schedule(&mut paths, Instant::now());
             self.deliver_all(target, paths, &mut unreadable).await?;
-            if Instant::now() >= next_tidying {
+            if finder.has_swept_all() && Instant::now() >= next_tidying {
                 next_tidying = Instant::now() + TIDY_INTERVAL;
                 finder.forget();
                 self.insist(async || self.cursor.forget_expired_days().await.map_err(Failure::passing))

@@ -34,7 +34,12 @@ fn a_damaged_file_holds_up_no_other_and_is_delivered_once_it_is_mended() {
     let whole = std::fs::read(&damaged).unwrap();
     std::fs::write(&damaged, &whole[..100]).unwrap();
     let follower = Job::start(source.ship("--to - --metrics 127.0.0.1:0").env("CROSSTAP_LOG", "info"));
-    let expected = ["ship_records_total 20\n", "ship_files_total 1\n", "ship_unreadable_files 1\n"];
+    let expected = [
+        "ship_records_total 20\n",
+        "ship_files_total 1\n",
+        "ship_failures_total 0\n",
+        "ship_unreadable_files 1\n",
+    ];
     wait_for("the metrics", || {
         Some(fetch(&follower, "")).filter(|text| expected.iter().all(|line| text.contains(line)))
     });
