@@ -17,6 +17,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from http.client import HTTPConnection
 from pathlib import Path
@@ -111,7 +112,8 @@ def multiply(address: str, table: str, rows: int) -> None:
     copies = -(-rows // int(sql(address, "SELECT count() FROM seed")))
     device = "unhex('01') || reinterpretAsFixedString(sipHash64(customer, rand(1) % 4))"
     ipv6 = f"IPv6NumToString(toFixedString({IPV6_PREFIX} || {device}, 16))"
-    for copy in range(copies):
+
+    def insert(copy: int) -> None:
         sql(
             address,
             f"""INSERT INTO {table}
@@ -121,39 +123,38 @@ def multiply(address: str, table: str, rows: int) -> None:
                 if(is_server, seed.server_ip, own) AS client_ip, if(is_server, own, seed.server_ip) AS server_ip,
                 first_seen + later AS first_seen, last_seen + later AS last_seen,
                 resumed_from + later AS resumed_from, batch + {copy} AS batch)
-            FROM seed SETTINGS min_insert_block_size_rows = 262144, max_threads = 4, max_insert_threads = 4""",
+            FROM seed SETTINGS min_insert_block_size_rows = 5000000, min_insert_block_size_bytes = 0,
+                max_threads = 4, max_insert_threads = 1""",
         )
 
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(insert, range(copies)))
 
-def look_up_customers(binary: str, address: str, table: str) -> None:
+
+def look_up_customers(binary: str, address: str, pid: int, table: str) -> None:
     """Each customer is looked up once, so that no look-up gains from an earlier one."""
     for customer in [5_000_000, 5_000_001, 5_000_002, 10_000, 10_001, 10_002, 100, 0]:
         prefix = f"IPv6NumToString(toFixedString({IPV6_PREFIX}, 16)) || '/56'"
         for own in sql(address, f"WITH {customer} AS customer SELECT {IPV4}, {prefix}").split():
             command = [binary, "records", f"clickhouse://{address}/default/{table}"]
-            start = time.monotonic()
+            start, before = time.monotonic(), cpu_seconds(pid)
             found = subprocess.check_output([*command, "--format=jsonl", "--address", own])
             seconds = time.monotonic() - start
-            print(f"{own:28} {len(found.splitlines()):6} records in {seconds:.2f} s")
+            print(
+                f"{own:28} {len(found.splitlines()):6} records in {seconds:.2f} s, {cpu_seconds(pid) - before:.2f} CPU-seconds in the engine"
+            )
 
 
 def measure_search(binary: str, sink: Path, rows: int) -> None:
     with clickhouse() as (address, pid):
         ship(binary, sink, "seed", "--to", f"clickhouse://{address}/default/seed")
         sql(address, "CREATE TABLE records AS seed")
-        # The parts that have been merged would otherwise take up room for minutes.
-        sql(
-            address,
-            "ALTER TABLE records MODIFY SETTING old_parts_lifetime = 1, max_bytes_to_merge_at_max_space_in_pool = 1000000000",
-        )
-        before = cpu_seconds(pid)
+        # Merging would take twice the time and room, and leave fewer parts to search.
+        sql(address, "SYSTEM STOP MERGES")
         multiply(address, "records", rows)
-        while sql(address, "SELECT count() FROM system.merges") != "0":
-            time.sleep(1)
-        print(f"making, inserting and merging: {cpu_seconds(pid) - before:.0f} CPU-seconds")
         parts = "system.parts WHERE active AND table = 'records'"
         print("rows, parts, bytes:", sql(address, f"SELECT sum(rows), count(), sum(bytes_on_disk) FROM {parts}"))
-        look_up_customers(binary, address, "records")
+        look_up_customers(binary, address, pid, "records")
 
 
 def main() -> None:

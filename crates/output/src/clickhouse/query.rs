@@ -13,6 +13,9 @@ use super::block::Block;
 use super::schema::{BATCH, IP_VERSION};
 use crate::as_ipv6;
 
+/// A row's place in the whole table.
+const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
+
 /// Gives the number of the block's rows at its witness, and that one's age in seconds by the server's clock.
 pub fn block_state(table: &str, Block { id, witness, .. }: &Block) -> String {
     let (client, last_seen) = (address(witness.client), time(witness.last_seen_us));
@@ -24,50 +27,75 @@ pub fn block_state(table: &str, Block { id, witness, .. }: &Block) -> String {
     )
 }
 
+/// Gives the numbers of the rows whose server is the filter's narrowest address, from the projection alone. It leaves
+/// out the parts of the table that lie outside the time range.
+pub fn server_rows(table: &str, filter: &RecordFilter) -> Option<String> {
+    let server = within("server", wanted_ends(filter).first()?.0);
+    let time =
+        other_conditions(&RecordFilter { time: filter.time, active: filter.active, ..Default::default() });
+    Some(format!("SELECT {ROW_NUMBER} FROM {table} WHERE {server} AND indexHint({})", all(time)))
+}
+
 /// Gives the rows that [`RecordFilter::passes`], each as its IP version and the record's columns.
-pub fn select(table: &str, filter: &RecordFilter, order: Option<Order>, limit: Option<usize>) -> String {
+///
+/// Without the query for its [`server_rows`], ClickHouse steps through every granule to find those.
+pub fn select(
+    table: &str,
+    filter: &RecordFilter,
+    server_rows: Option<&str>,
+    order: Option<Order>,
+    limit: Option<usize>,
+) -> String {
     let columns = COLUMNS.iter().fold(IP_VERSION.0.to_owned(), |list, column| list + ", " + &column.name);
-    let select = format!("SELECT {columns} FROM {table} WHERE {}", all(other_conditions(filter)));
-    let mut sql = if names_an_address(filter) {
-        // With an OR between the two ends, the server could use neither's index.
-        let (forward, backward) = (ends(filter, ["client", "server"]), ends(filter, ["server", "client"]));
-        format!(
-            "SELECT * FROM ({select} AND {forward} UNION ALL {select} AND {backward} AND NOT ({forward}))"
-        )
-    } else {
-        select
-    };
+    let mut sql = format!("SELECT {columns} FROM {table} WHERE {}", all(other_conditions(filter)));
+    if names_an_address(filter) {
+        // With an OR between the two ends, ClickHouse could use neither's index.
+        let (as_client, as_server) = (ends(filter, ["client", "server"]), ends(filter, ["server", "client"]));
+        let is_listed = all(Vec::from_iter(server_rows.map(|rows| format!("{ROW_NUMBER} IN ({rows})"))));
+        sql = format!(
+            "SELECT * FROM ({sql} AND {as_client} \
+             UNION ALL {sql} AND {as_server} AND {is_listed} AND NOT ({as_client}))"
+        );
+    }
     sql.extend(order.map(|order| match order {
         Order::OldestFirst => " ORDER BY last_seen",
         Order::NewestFirst => " ORDER BY last_seen DESC",
     }));
     sql.extend(limit.map(|limit| format!(" LIMIT {limit}")));
-    sql
+    // A merge gives rows other numbers, so all of the query must see the same parts.
+    sql + " SETTINGS enable_shared_storage_snapshot_in_query = 1"
 }
 
 pub fn names_an_address(filter: &RecordFilter) -> bool {
-    !filter.addresses.is_empty() || !filter.endpoints.is_empty()
+    !wanted_ends(filter).is_empty()
 }
 
-/// The filter's first address holds the end in the first role, and its second the other.
-fn ends(filter: &RecordFilter, roles: [&str; 2]) -> String {
-    let prefixes = filter.addresses.iter().map(|&prefix| (prefix, None));
+/// The filter's addresses, each with any port, narrowest first.
+fn wanted_ends(filter: &RecordFilter) -> Vec<(IpNet, Option<u16>)> {
     let endpoints =
         filter.endpoints.iter().map(|end| (IpNet::from(end.ip().to_canonical()), Some(end.port())));
+    let mut ends = Vec::from_iter(endpoints.chain(filter.addresses.iter().map(|&prefix| (prefix, None))));
+    ends.sort_by_key(|(prefix, _)| prefix.max_prefix_len() - prefix.prefix_len());
+    ends
+}
+
+/// The narrowest address holds the end in the first role, and any other the end in the second.
+fn ends(filter: &RecordFilter, roles: [&str; 2]) -> String {
     let mut conditions = Vec::new();
-    for ((prefix, port), role) in prefixes.chain(endpoints).zip(roles) {
-        let within = |prefix: IpNet| {
-            format!("{role}_ip BETWEEN {} AND {}", address(prefix.network()), address(prefix.broadcast()))
-        };
-        conditions.push(within(prefix));
+    for ((prefix, port), role) in wanted_ends(filter).into_iter().zip(roles) {
+        conditions.push(within(role, prefix));
         // IPv4 is stored within IPv6, but no IPv6 prefix is to find it.
         let all_of_ipv4 = IpNet::V4(Default::default());
         if prefix.contains(&IpAddr::V6(as_ipv6(all_of_ipv4.network()))) {
-            conditions.push(format!("NOT ({})", within(all_of_ipv4)));
+            conditions.push(format!("NOT ({})", within(role, all_of_ipv4)));
         }
         conditions.extend(port.map(|port| format!("{role}_port = {port}")));
     }
     all(conditions)
+}
+
+fn within(role: &str, prefix: IpNet) -> String {
+    format!("{role}_ip BETWEEN {} AND {}", address(prefix.network()), address(prefix.broadcast()))
 }
 
 fn other_conditions(filter: &RecordFilter) -> Vec<String> {

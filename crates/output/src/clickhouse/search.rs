@@ -3,16 +3,20 @@
 use std::io;
 
 use clickhouse::Client;
+use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
 use crosstap_report::{Found, RecordFilter, RecordStore, TimeRange};
 use crosstap_sink::{Order, SinkError};
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use super::rows::RowReader;
 use super::{Table, explain, query};
 use crate::Pseudonyms;
+
+/// A server with more rows has some in most granules, so that a list of them would only take memory.
+const MOST_LISTED_ROWS: u64 = 1_000_000;
 
 pub struct Search {
     client: Client,
@@ -48,21 +52,44 @@ impl Search {
         if let Some(pseudonyms) = &self.pseudonyms {
             pseudonyms.translate(&mut filter);
         }
-        let sql = query::select(&self.table.in_sql(), &filter, order, limit);
-        let answer = self.client.query_raw(&sql).fetch_bytes("RowBinary");
-        let found = stream::try_unfold((answer, RowReader::default()), |(answer, mut rows)| async move {
-            let mut answer = answer.map_err(explain)?;
-            match answer.next().await.map_err(explain)? {
-                Some(chunk) => Ok(Some((rows.read(&chunk)?, (Ok(answer), rows)))),
-                None => rows.finish().map(|()| None),
-            }
-        });
+        let read = |answer| {
+            stream::try_unfold(
+                (answer, RowReader::default()),
+                |(mut answer, mut rows): (BytesCursor, _)| async move {
+                    match answer.next().await.map_err(explain)? {
+                        Some(chunk) => Ok(Some((rows.read(&chunk)?, (answer, rows)))),
+                        None => rows.finish().map(|()| None),
+                    }
+                },
+            )
+        };
+        let found = async move { self.ask(&filter, order, limit).await.map(read).map_err(explain) }
+            .try_flatten_stream();
         let failed = |problem: String| SinkError::Request {
             action: "search",
             location: self.address.clone(),
             cause: io::Error::other(problem),
         };
         found.map(move |found| found.map_err(failed)).boxed()
+    }
+
+    async fn ask(
+        &self,
+        filter: &RecordFilter,
+        order: Option<Order>,
+        limit: Option<usize>,
+    ) -> clickhouse::error::Result<BytesCursor> {
+        let table = self.table.in_sql();
+        let mut server_rows = query::server_rows(&table, filter);
+        if let Some(rows) = &server_rows {
+            let count =
+                self.client.query_raw(&format!("SELECT count() FROM ({rows} LIMIT {MOST_LISTED_ROWS})"));
+            if count.fetch_one::<u64>().await? == MOST_LISTED_ROWS {
+                server_rows = None;
+            }
+        }
+        let sql = query::select(&table, filter, server_rows.as_deref(), order, limit);
+        self.client.query_raw(&sql).fetch_bytes("RowBinary")
     }
 }
 
