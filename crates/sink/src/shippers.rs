@@ -133,8 +133,9 @@ impl Cursor {
                 let Some(minutes) = folder_minutes(last_part(&day)) else { continue };
                 let mut records = MinuteWalk::new(&self.sink, root, minutes, Order::NewestFirst);
                 if records.next_with_files().await?.is_none() {
-                    for receipt in self.sink.list(&day).await? {
-                        self.sink.delete(&receipt).await?;
+                    let receipts = self.sink.list(&day).await?;
+                    for receipts in receipts.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
+                        self.sink.delete_all(folder_of(&receipts[0]), receipts.to_vec()).await?;
                     }
                 }
             }
@@ -211,5 +212,6 @@ mod tests {
         cursor.forget_expired_days().await.unwrap();
         let kept = ["shippers/one/connections/2027-01-05/09/41/1-of-1.delivered"];
         assert_eq!(sink.list(SHIPPERS).await.unwrap(), kept);
+        assert!(!dir.path().join("shippers/one/connections/2027-01-04").exists());
     }
 }
