@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use crosstap_output::{Destination, Options, Share, Shipper};
 use crosstap_sink::Sink;
 use tokio::net::TcpListener;
@@ -95,11 +95,12 @@ async fn ship(args: Args) -> anyhow::Result<()> {
     let stopping = async {
         signal.await;
         shipper.stop();
+        tracing::info!("stopping once the files under way are delivered");
         tokio::time::sleep(STOP_TIME).await;
         tracing::warn!("stopping with files under way. The next run delivers them");
     };
     tokio::select! {
         outcome = shipper.run(&destination) => outcome,
-        () = stopping => Ok(()),
+        () = stopping => if args.once { Err(anyhow!("it was stopped")) } else { Ok(()) },
     }
 }

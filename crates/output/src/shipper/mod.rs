@@ -154,6 +154,10 @@ impl Shipper {
             self.metrics.records.get(),
             self.metrics.files.get()
         );
+        ensure!(
+            self.options.follows || !self.is_stopping(),
+            "it was stopped, so files may be left for the next run"
+        );
         ensure!(self.options.follows || unreadable.count() == 0, "the files named above were not delivered");
         Ok(())
     }

@@ -1,7 +1,9 @@
 //! The delivery loop and pseudonyms, with standard output as the target.
 
+use std::io::{BufRead, BufReader, Read};
 use std::process::Stdio;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use super::source::{START_US, Source, look_up};
@@ -57,6 +59,26 @@ fn a_file_that_its_reader_did_not_take_gets_no_receipt() {
     drop(shipper.stdout.take());
     shipper.wait().unwrap();
     assert_eq!(source.receipts(), 0);
+}
+
+#[test]
+fn a_single_pass_that_is_stopped_finishes_its_file_and_fails() {
+    let mut source = Source::new();
+    source.add("a", 2000);
+    source.add("b", 1);
+    let mut command = source.ship("--to - --once --workers 1");
+    let mut shipper =
+        command.env("CROSSTAP_LOG", "info").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // The first file does not fit the pipe, so the shipper stays within it.
+    shipper.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    kill_process(Pid::from_child(&shipper), Signal::TERM).unwrap();
+    assert!(
+        BufReader::new(shipper.stderr.as_mut().unwrap())
+            .lines()
+            .any(|line| line.unwrap().contains("stopping"))
+    );
+    assert_eq!(shipper.wait_with_output().unwrap().status.code(), Some(1));
+    assert_eq!(source.receipts(), 1);
 }
 
 #[test]
