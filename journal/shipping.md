@@ -1,0 +1,109 @@
+# Shipping records to other systems
+
+## Problem
+Full load writes 260 billion records a day. Files cannot be searched over days, and carriers already run ClickHouse or Kafka. The commit path must not wait for either, since a
+full outbox stops acknowledgements. So a separate process follows the published files.
+
+All figures are from 4.35 M records of `bench --nodes 1 --profile full,scale=0.02,duration=60s`, in 22 files, 35% of them IPv6. The binary had no LTO. The machine, a Zen 5, had
+60 to 550 runnable threads on its 32 cores throughout. So CPU times are high, and wall times say little.
+
+## The cursor
+| Option | Verdict |
+|---|---|
+| A minute before which all is delivered | A node that was cut off, a replayed capture and a moved sink all put files behind it. Retention would then delete them unseen. |
+| That minute with a window of names | The same, beyond the window. |
+| A marker for each file | Exact, but twice the objects. |
+| A receipt for each minute's folder and share | Chosen. Exact, and about 30 kB a minute at full load. Retention asks about each file. |
+
+Receipts lie in the sink, so a shipper has no disk and retention can read them. A share reads all shares' receipts, so their number can change. Leases would let a share take over for a dead one, but
+need conditional writes that some stores get wrong. A service manager restarts a share instead.
+
+Listing a week's folders each second is too dear, so old folders are swept three at a time. The price is that a file which is over three hours late can wait for most of an hour in a week's sink.
+
+## Exactly once in ClickHouse
+| Option | Verdict |
+|---|---|
+| `ReplacingMergeTree` | Every user's `count()` would be wrong without `FINAL`. |
+| A deduplication token alone | It holds for a window of inserts, so a long outage or a lost cursor doubles rows. And tokens are stored apart from rows, so one can outlive its rows and block their second insert. |
+| Asking the table alone | Misses an insert that is still on its way. |
+| Both, with a series of tokens | Chosen. A block is atomic, so one row proves it, and that is a look-up by the sorting key. |
+
+Blocks are Native, which states its number of rows: bodies that were cut at three places stored none. RowBinary has no such count. Sending the Parquet files as they are would save the shipper's cores, but
+would skip their checksums, and need a second path for pseudonyms. It was not built.
+
+## The table
+8.7 M rows, merged into one part. CPU-seconds in the engine, one run each. The look-ups are of a customer with at most one record, and of one with about 750, a tenth of them as the server.
+
+| Layout | Insert | Merge | Bytes a row | Look-ups |
+|---|--:|--:|--:|--:|
+| Sorted by client only | 36 | 45 | 60.5 | 0.90, 1.45 |
+| A Bloom filter on the server | 38 | 49 | 61.8 | 1.01, 1.24 |
+| A projection of row numbers by server (chosen) | 40 | 48 | 64.5 | 0.35, 0.69 |
+| The same, with default granules of 8,192 | 36 | 36 | 62.7 | 0.19, 0.52 |
+| The same, with LZ4 for zstd | 27 | 30 | 114.3 | 0.29, 0.68 |
+| The same, with sparse nullable columns | 32 | 41 | 60.5 | 0.33, 0.67 |
+| A whole second copy, sorted by server | 46 | 63 | 130.5 | 0.09, 0.07 |
+
+A Bloom filter cannot serve a range, and an IPv6 customer is a prefix. The second copy is much the fastest, but doubles 17 TB a day. Sparse columns gained nothing on insert in a second
+run (15.6 s against 15.3). Granules of 1,024 were kept because a server's rows each cost one; this table does not prove that choice, since it was measured before the next change.
+
+We expected the projection to make the cost independent of the table's size. It did not: ClickHouse applies it while stepping through every granule. Asking the projection for row numbers in a subquery
+cut a quiet customer's look-up in 13 M rows from 0.18–0.46 CPU-seconds to 0.04–0.09.
+
+### 300 M rows
+`scripts/measure-shipping.py search` makes them inside the engine: 69 copies of the real records, over a day, each row with one of 10 M customers, skewed. They took 19.9 GB in
+69 unmerged parts, in memory. This run's inserts were finished outside the script, with its own statements. The times are of the whole `crosstap records` command.
+
+| Customer | Records | On 2 shared cores, two passes | On 14 overloaded cores | Engine's CPU |
+|---|--:|--:|--:|--:|
+| the median | 3–12 | 0.21–0.49 s | 0.35–0.81 s | 0.3–0.9 s |
+| the busiest in 1,000 | 164–319 | 0.84–1.83 s | 2.0–2.5 s | 1.3–3.1 s |
+| the busiest in 100,000 | 1,657–3,147 | 1.7–3.1 s | 4.2–6.4 s | 3.3–7.4 s |
+| the busiest | 33,237–61,834 | | 31–45 s | 38–52 s |
+
+The very first look-up, at 265 M rows, took 1.7 s. A part with a match costs about 20 ms, for opening 67 columns, so a merged table should do better.
+`local_filesystem_read_method = 'pread'` halved that. It is left to the server's profile, since a read-only user may not change settings, and the gain may be peculiar to tmpfs.
+
+## Kafka's client
+| Client | Verdict |
+|---|---|
+| rdkafka | The best known, but it builds with make, and its TLS needs OpenSSL. As an option it would be missing from the usual binary. |
+| krafka 0.28 | Built first, for its idempotent producer. It cannot parse the mock cluster's refusal of its ApiVersions request, so we could not test it. It would also change the cluster's own preferred key exchange, through a feature of rustls. |
+| rskafka 0.6 | Chosen. It is InfluxData's, small, and works with the mock. Its releases are rare, it is not idempotent, and its TLS feature compiles `ring`, which is not used. |
+
+Idempotence would not have changed the promise, since a killed shipper repeats its files anyway.
+
+| Compression, records in a batch | Cores at full load, two runs | Bytes a record |
+|---|--:|--:|
+| zstd, 8,192, in a buffer that grows | 21.3, 21.1 | 80 |
+| zstd, 8,192 (chosen) | 19.7, 18.3 | 80 |
+| zstd, 2,048 | 19.0, 19.2, at half the rate | 80 |
+| LZ4, 8,192 | 16.9, 18.8 | 135 |
+| Snappy, 2,048 | 15.7, 16.0 | 208 |
+| none, 2,048 | 15.4, 13.9 | 1,503 |
+
+The sizes are of the values alone, compressed in pieces of 256 kB. The cost is mostly in moving 1.5 kB of JSON about. A binary value would cut it, but needs a schema at every consumer.
+
+## Pseudonyms
+ipcrypt-pfx has a specification, test vectors and other implementations, so an operator can reverse a pseudonym without us. Encrypting only subscribers' addresses whole could give one
+the address of a real server. Keeping the subscriber prefix makes the mapping one to one.
+
+With the `ipcrypt-rs` crate, standard output took 41.1 cores in place of 6.4. It calls AES once for each bit and key half. Giving AES all of an address's blocks at once brought that
+to the manual's figure. The crate remains as the reference in a test.
+
+## Checks
+`CROSSTAP_SHIP_KILLS=150 cargo test -p crosstap --test cluster shipping::crashes` ran once, in 447 s. For each target it published 900 files into five minutes' folders, half of them twice. It killed one of two shares 150 times,
+and the target 50 times.
+
+| Target | In the sink | In the target |
+|---|--:|---|
+| ClickHouse, by SIGKILL | 174,880 | The same lines |
+| Kafka, one broker or all three | 181,536 | Each of them, in 187,841 messages |
+
+The mock keeps its log in memory, so its brokers are only switched off: their connections drop, and they refuse new ones. The test suite makes 6 and 2 such kills.
+
+Run once each:
+- The released sinks of versions 1 and 2 come back from ClickHouse line for line. The tests do that for version 3.
+- All 415 keys of one sink went to the partition that librdkafka's murmur2 gives. The 4.35 M records have as many different keys.
+- `kafkas://` delivered through a TLS proxy before the mock, and failed with an unknown authority or without the client's certificate.
+- Two shares kept their cursor in SeaweedFS, and a third run repeated nothing.
