@@ -295,6 +295,22 @@ tests:
       - alertname: CrosstapShardStopped
         eval_time: 3m
 
+  - name: shards are paused for overload, and return
+    interval: 15s
+    input_series:
+      - series: 'crosstap_cluster_paused_shards{job="crosstap", instance="a"}'
+        values: 0x3 460x3 200x1 0x5
+    alert_rule_test:
+      - alertname: CrosstapShardsPaused
+        eval_time: 45s
+      - alertname: CrosstapShardsPaused
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: critical}
+            exp_annotations: {summary: "The nodes cannot carry all the traffic, so some shards are paused. Add nodes, or widen their links."}
+      - alertname: CrosstapShardsPaused
+        eval_time: 3m
+
   - name: a node's clock falls behind, and the cluster's time is ahead until it is reset
     interval: 15s
     input_series:

@@ -56,6 +56,12 @@ groups:
         annotations:
           summary: A panic or a hang has stopped a shard, which refuses its packets. See crosstap status.
 
+      - alert: CrosstapShardsPaused
+        expr: max by (job) (crosstap_cluster_paused_shards) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The nodes cannot carry all the traffic, so some shards are paused. Add nodes, or widen their links.
+
       - alert: CrosstapTimeAhead
         expr: max by (job) (crosstap_cluster_time_ahead_seconds) > 0
         for: 30s
@@ -197,8 +203,14 @@ groups:
       - record: crosstap:traffic_watched
         expr: crosstap_traffic_whole{by=~"total|tap"} and on (job, instance) crosstap:traffic_fresh
 
+      # With those of paused shards.
+      - record: crosstap:traffic_attempts:estimated
+        expr: >
+          crosstap_traffic_attempts / on (job, instance) group_left crosstap_traffic_sampled_ratio
+          or crosstap_traffic_attempts
+
       - record: crosstap:traffic_attempts:whole
-        expr: crosstap_traffic_attempts and crosstap:traffic_watched == 1
+        expr: crosstap:traffic_attempts:estimated and crosstap:traffic_watched == 1
 
       - record: crosstap:traffic_established_ratio:whole
         expr: crosstap_traffic_established_ratio and crosstap:traffic_watched == 1
@@ -250,7 +262,7 @@ groups:
         expr: >
           crosstap_traffic_failed_attempts >= 3000 and crosstap:traffic_watched
           and (
-            crosstap_traffic_attempts > 1.5 * crosstap:traffic_attempts:usual
+            crosstap:traffic_attempts:estimated > 1.5 * crosstap:traffic_attempts:usual
               unless crosstap_traffic_established_ratio >= 0.7 * crosstap:traffic_established_ratio:usual
             or crosstap_traffic_established_ratio{by="total"} < 0.02
           )

@@ -4,9 +4,11 @@
 //! pieces can then be joined with the earlier ones in the sink.
 
 mod messages;
+mod shards;
 mod survey;
 mod surveyor;
 
 pub use messages::{ANSWER_TIME, Answer, MAX_ROWS_PER_NODE, Question, ShardAnswer};
+pub use shards::ShardFinder;
 pub use survey::Survey;
 pub use surveyor::Surveyor;

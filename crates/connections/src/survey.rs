@@ -40,7 +40,7 @@ impl Survey {
         StillOpen { pieces, doubts: doubts.into_iter().map(note).collect() }
     }
 
-    /// Each of `answers` is a node's, or says why that node gave none.
+    /// Each of `answers` is a node's, or says why that node gave none. The first `shard_count` shards should answer.
     pub fn of(shard_count: u16, answers: Vec<Result<Answer, String>>) -> Survey {
         let (mut all, mut failures) = (Answer::default(), Vec::new());
         for answer in answers {

@@ -10,6 +10,7 @@ use crosstap_report::{RecordFilter, ReportError};
 use futures::future::join_all;
 use tokio::time::timeout;
 
+use crate::shards::{ShardFinder, describe_pause};
 use crate::{ANSWER_TIME, Answer, Question, Survey};
 
 /// All nodes together are asked for at most this many matches.
@@ -20,11 +21,17 @@ const TRANSIT_TIME: Duration = Duration::from_micros(crosstap_timing::STATUS_TIM
 pub struct Surveyor {
     admin: AdminClient,
     client: Client,
+    shards: Option<ShardFinder>,
 }
 
 impl Surveyor {
     pub fn new(admin: AdminClient) -> Surveyor {
-        Surveyor { client: Client::new(admin.tls().clone(), Service::Connections), admin }
+        Surveyor { client: Client::new(admin.tls().clone(), Service::Connections), admin, shards: None }
+    }
+
+    /// Lets a look-up of one connection be told of a pause only if its own shard is paused.
+    pub fn with_shards(self, shards: ShardFinder) -> Surveyor {
+        Surveyor { shards: Some(shards), ..self }
     }
 
     /// Finds at least `rows` matches if there are so many, within the limits. It fails with a [`ReportError`] for a
@@ -42,7 +49,14 @@ impl Surveyor {
         let answers = nodes.into_iter().map(|node| async move {
             self.ask_node(node, question).await.map_err(|error| format!("{error:#}"))
         });
-        Ok(Survey::of(status.shards, join_all(answers).await))
+        let running = status.shards - status.paused_shards;
+        let mut survey = Survey::of(running, join_all(answers).await);
+        survey.doubts.extend(describe_pause(
+            self.shards.as_ref().and_then(|shards| shards.shard_of(filter)),
+            status.paused_shards,
+            status.shards,
+        ));
+        Ok(survey)
     }
 
     async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<Answer> {

@@ -57,12 +57,12 @@ function footnoteCards() {
 }
 
 function noteCards() {
-  const topic = (note) => (isGeneral(note) ? "general" : note.match(/^(Link|Tap)/)?.[0]);
-  const [links, taps, others] = ["Link", "Tap", undefined].map((wanted) => [...notes].filter((note) => topic(note) === wanted));
+  const topic = (note) => (isGeneral(note) ? "general" : note.match(/^(Link|Tap|Shard)/)?.[0]);
+  const [links, taps, shards, others] = ["Link", "Tap", "Shard", undefined].map((wanted) => [...notes].filter((note) => topic(note) === wanted));
   const dead = card("Dead links", "", links.map((note) => html("div", { class: "bad" }, note)));
   const open = card("What this view leaves open", "",
-    taps.map((note) => html("div", { class: "warn" }, note)), html("div", { class: "note" }, others.sort().join(" ")));
-  return [...(links.length ? [dead] : []), ...(taps.length + others.length ? [open] : [])];
+    [...shards, ...taps].map((note) => html("div", { class: "warn" }, note)), html("div", { class: "note" }, others.sort().join(" ")));
+  return [...(links.length ? [dead] : []), ...(shards.length + taps.length + others.length ? [open] : [])];
 }
 
 // What the address asks for, and the view does not do.

@@ -97,7 +97,7 @@ async function exportedCards(wanted) {
     ].join(" ");
     const records = withWords(answer);
     const title = `${records.length} ${answer === joined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
-    const isWhole = answer.stopped_by !== "time" && !answer.expired && !problems.size;
+    const isWhole = answer.stopped_by !== "time" && !answer.expired && !answer.notes.length && !problems.size;
     const empty = isWhole ? "None matches." : "Unknown: not everything was searched.";
     return [card(isWhole && !answer.stopped_by ? title : `At least ${title}`, note, recordTable(records, empty))];
   } catch (error) {

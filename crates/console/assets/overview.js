@@ -62,8 +62,8 @@ export async function overview(asked) {
   const only = [...onlyTap(tap), ...onlyPlace(site, group, asn)];
   const absent = new Set(gaps.map((gap) => gap.tap));
   // An empty list speaks only for the taps that were there, and for the traffic that was used.
-  const lacksFiles = problems.size || [...notes].some((note) => /^(Some traffic|The summaries) of|have expired/.test(note));
-  const isWhole = !lacksFiles && !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
+  const lacksTraffic = problems.size || [...notes].some((note) => /^(Some traffic|The summaries) of|^Shard|have expired/.test(note));
+  const isWhole = !lacksTraffic && !gaps.some((gap) => gap.state === "missing") && !paths?.partial && !loss?.left_out_packets;
   const empty = isWhole ? "None seen." : "Unknown for what is missing or left out. None seen in the rest.";
   if (!paths && group) return [absentGroup(group, await report("loss", { ...time, by: "group", limit: GROUPS_LISTED + 1 }), empty)];
   if (paths?.connections == null) return [...only, card(isWhole ? "No traffic" : "Traffic", "", empty)];

@@ -19,7 +19,7 @@ use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
     Explanation, JoinLimits, Joined, Kind, RecordFilter, RecordStore, ReportError, Table, community_id,
-    find_connections, find_records, latest_minute_us, reached_us, report_with_open,
+    find_connections, find_records, latest_minute_us, pause_notes, reached_us, report_with_open,
 };
 use crosstap_sink::{Order, Sink, SinkError};
 use futures::TryStreamExt;
@@ -131,10 +131,13 @@ async fn records(
     let Search { filter, joined } = options(with_endpoints(parameters))?;
     let _turn = api.turns.acquire().await;
     let mut found = Latest::default();
-    let in_time = match joined {
-        true => timeout(JOIN_TIME, found.add_connections(api.store(), filter.clone())).await,
-        false => timeout(SEARCH_TIME, found.add_records(&api, filter.clone())).await,
+    let search = async {
+        match joined {
+            true => timeout(JOIN_TIME, found.add_connections(api.store(), filter.clone())).await,
+            false => timeout(SEARCH_TIME, found.add_records(&api, filter.clone())).await,
+        }
     };
+    let (in_time, notes) = tokio::join!(search, pause_notes(&api.sink, filter.time, None));
     let stopped_by = match in_time {
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
         Err(_) => Some("time"),
@@ -152,8 +155,9 @@ async fn records(
         "words": words,
         "stopped_by": stopped_by,
         "problems": found.problems,
-        "expired": expired,
-        "table": api.table.as_ref().map(RecordStore::address),
+    "notes": notes?,
+            "expired": expired,
+            "table": api.table.as_ref().map(RecordStore::address),
     })))
 }
 

@@ -81,7 +81,7 @@ async fn scrape(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
 
 fn page(traffic: Option<Traffic>) -> String {
     let mut registry = Registry::with_prefix("crosstap_traffic");
-    if let Some(Traffic { end_us, places, links, omitted }) = traffic {
+    if let Some(Traffic { end_us, sampled_ratio, places, links, omitted }) = traffic {
         let end = [(Vec::new(), (end_us / 1_000_000) as f64)];
         add(
             &mut registry,
@@ -89,6 +89,8 @@ fn page(traffic: Option<Traffic>) -> String {
             "The end of the minute that all figures are of, as Unix time",
             end,
         );
+        let help = "The share of the traffic that all figures rest on; under 1 while shards are paused";
+        add(&mut registry, "sampled_ratio", help, [(Vec::new(), sampled_ratio)]);
         let omitted = omitted.into_iter().map(|(by, rows)| (vec![("by", by.to_owned())], rows as f64));
         add(&mut registry, "omitted_rows", "Rows that have no series, to keep their number bounded", omitted);
         for (metrics, rows) in [(&OF_PLACES[..], places), (&OF_LINKS[..], links)] {

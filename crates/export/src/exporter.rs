@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::batches::{Batches, Taker};
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
 use crate::layout::DAY_MINUTES;
-use crate::summary::{Gaps, Summariser, commit_file};
+use crate::summary::{Gaps, PausedMinutes, PausedShard, Summariser, commit_file};
 use crate::{Labels, layout};
 
 /// A finished file, and its path relative to the sink.
@@ -35,6 +35,7 @@ struct Writer {
     scratch: Scratch,
     summariser: Summariser,
     gaps: Gaps,
+    pauses: PausedMinutes,
     chunk: Chunk,
 }
 
@@ -65,6 +66,7 @@ impl Exporter {
             scratch: Scratch::default(),
             summariser: Summariser::default(),
             gaps: Gaps::default(),
+            pauses: PausedMinutes::default(),
             chunk: Chunk::default(),
         };
         Exporter { batches: Batches::default(), writer }
@@ -83,6 +85,16 @@ impl Exporter {
         self.writer.gaps.note(tap, gap_us);
     }
 
+    /// Notes for the reports that a shard was paused.
+    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<u64>) {
+        self.writer.pauses.note(shard, span_us);
+    }
+
+    /// Books traffic that a pause has made partial. It goes into no row.
+    pub fn book_cut_by_pause(&mut self, booking: &Booking) {
+        self.writer.pauses.book_cut(booking);
+    }
+
     /// Includes the encoded records. A cut releases all of it.
     pub fn memory_bytes(&self) -> usize {
         let Writer { open, scratch, summariser, chunk, .. } = &self.writer;
@@ -97,7 +109,7 @@ impl Exporter {
     /// Takes everything that was pushed since the last cut.
     pub fn cut(&mut self) -> Chunk {
         self.batches.drain(&mut self.writer);
-        let Writer { labels, open, scratch, summariser, gaps, chunk } = &mut self.writer;
+        let Writer { labels, open, scratch, summariser, gaps, pauses, chunk } = &mut self.writer;
         let mut scratch = std::mem::take(scratch);
         for (day, builders) in std::mem::take(open) {
             let finished = builders.into_iter().flatten().map(|builder| builder.finish(labels, &mut scratch));
@@ -105,6 +117,7 @@ impl Exporter {
         }
         chunk.summaries = std::mem::take(summariser).finish(labels);
         chunk.gaps = gaps.cut(labels);
+        chunk.gaps.extend(pauses.cut());
         std::mem::take(chunk)
     }
 }
@@ -184,7 +197,7 @@ pub struct Chunk {
     record_minutes: BTreeSet<u64>,
     /// Summary files with their minutes.
     summaries: Vec<(u64, Vec<u8>)>,
-    /// The same, of nothing but the taps' gaps.
+    /// The same, of nothing but the taps' gaps and the shards' pauses.
     gaps: Vec<(u64, Vec<u8>)>,
 }
 

@@ -13,10 +13,11 @@ use anyhow::Context;
 use bytes::Bytes;
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::Answer;
-use crosstap_net::{Client, Link, Retry, Service, Session, Target, Tls};
+use crosstap_net::{Client, Link, Reader, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
+use crosstap_timing::COPY_NOTICE_US;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -50,6 +51,7 @@ pub enum Request {
     CheckMark(u64),
 }
 
+/// `note_arriving` is called at intervals while a pack file comes in slowly.
 pub async fn serve(
     peer: &str,
     link: Link,
@@ -57,6 +59,7 @@ pub async fn serve(
     sink: NodeSink,
     joiner: &Mutex<Joiner>,
     is_member: impl Fn() -> bool,
+    note_arriving: impl Fn(u64),
 ) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let (started, mut replies) = mpsc::channel(SERVED_AT_ONCE);
@@ -71,7 +74,7 @@ pub async fn serve(
             let reply = match messages::decode(&frame)? {
                 Request::Store(stripe) => {
                     let turn = stores.clone().acquire_owned().await?;
-                    let frame = reader.recv(MAX_PACK_BYTES).await?.context("a pack file is missing")?;
+                    let frame = receive_pack(&mut reader, &note_arriving).await?;
                     let whole = joiner.lock().unwrap().add(&peer, stripe, frame, crosstap_clock::steady());
                     tokio::spawn(async move {
                         let _turn = turn;
@@ -98,6 +101,20 @@ pub async fn serve(
         anyhow::Ok(())
     };
     tokio::try_join!(read, write).map(drop)
+}
+
+async fn receive_pack(reader: &mut Reader, note_arriving: impl Fn(u64)) -> anyhow::Result<Bytes> {
+    let began = crosstap_clock::steady();
+    loop {
+        let before_bytes = reader.partial_bytes();
+        match timeout(Duration::from_micros(COPY_NOTICE_US), reader.recv(MAX_PACK_BYTES)).await {
+            Ok(frame) => return frame?.context("a pack file is missing"),
+            Err(_) if reader.partial_bytes() > before_bytes => {
+                note_arriving(crosstap_clock::steady() - began)
+            }
+            Err(_) => {}
+        }
+    }
 }
 
 /// Returns whether a peer's pack file is synced to this node's disk.

@@ -261,6 +261,13 @@ fn log_changes(old: &ClusterState, new: &ClusterState, me: NodeId) {
         let reason = &stop.reason;
         tracing::error!("shard {shard} refuses its packets until `crosstap admin resume-shards`: {reason}");
     }
+    match (new.pause.shards, new.layout.shards) {
+        (paused, _) if paused == old.pause.shards => {}
+        (0, _) => tracing::info!("no shard is paused any more"),
+        (paused, all) => {
+            tracing::warn!("{paused} of {all} shards are paused for overload; the taps spool their packets")
+        }
+    }
     let given_up =
         old.taps.iter().zip(new.taps.iter()).filter(|(was, is)| is.was_given_up_since(was) && !is.retired);
     let names: Vec<_> = given_up.map(|(_, tap)| tap.spec.name.as_str()).collect();

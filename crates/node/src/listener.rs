@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 use std::time::Duration;
 
+use crosstap_cluster::node::Input;
 use crosstap_cluster::node::LinkId;
 use crosstap_config::Config;
 use crosstap_consensus::Consensus;
@@ -80,8 +81,11 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         (Identity::Node(name), Service::Control) => reports::serve(name, link, &node).await,
         (Identity::Node(name), Service::Copies) => {
             let state = consensus.state();
-            let is_member = || state.borrow().0.current().node_named(name).is_some();
-            copies::serve(name, link, disk, sink, &joiner, is_member).await
+            let member = || state.borrow().0.current().node_named(name);
+            let note_arriving = |for_us| {
+                member().into_iter().for_each(|from| node.input(Input::CopyArriving { from, for_us }))
+            };
+            copies::serve(name, link, disk, sink, &joiner, || member().is_some(), note_arriving).await
         }
         (Identity::Admin | Identity::Console, Service::Admin) => {
             admin::serve(&identity, link, &services).await

@@ -210,6 +210,7 @@ impl Page {
             ("pieces_short_of_copies", "Pieces that lack a copy", status.pieces_short_of_copies as f64),
             ("unreadable_shards", "Shards with no readable state", status.unreadable_shards.len() as f64),
             ("stopped_shards", "Shards that a panic has stopped", status.stopped_shards.len() as f64),
+            ("paused_shards", "Shards that are paused for overload", status.paused_shards.into()),
             ("unreadable_files", "Outbox files with no readable copy", status.unreadable_files.len() as f64),
         ];
         for (name, help, value) in gauges {

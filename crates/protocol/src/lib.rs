@@ -7,7 +7,8 @@ pub mod clock;
 pub mod ids;
 pub mod messages;
 pub mod seals;
-pub mod spans;
 pub mod status;
 pub mod tap_buffer;
 pub mod turn;
+
+pub use crosstap_timing::spans;

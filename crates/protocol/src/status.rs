@@ -38,6 +38,10 @@ pub struct Status {
     pub unreadable_files: Vec<ObjectId>,
     /// They leave `ready` as it is, so that a release with the fix can be rolled out node by node.
     pub stopped_shards: Vec<StoppedShard>,
+    /// So many of the highest shards are paused for overload.
+    pub paused_shards: u16,
+    /// The capture time from which some have been, if any are.
+    pub paused_since_us: Option<u64>,
     pub nodes: Vec<NodeStatus>,
     pub taps: Vec<TapStatus>,
     /// How many shards their owners cannot load, although a running node may have their state.
@@ -84,6 +88,7 @@ impl Status {
         } = self.outcomes;
         let counts = nonzero([
             (self.stopped_shards.len() as u64, "shards stopped by a panic or a hang"),
+            (self.paused_shards.into(), "shards paused for overload"),
             (self.time_ahead_us.unwrap_or(0) / SECOND, "seconds by which the cluster's time is ahead"),
             (self.overdue_records, "records overdue in the outbox"),
             (self.count_taps(|tap| tap.state == TapState::Missing), "taps missing"),

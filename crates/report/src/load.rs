@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_export::layout::{MINUTE_US, SUMMARIES, minute_of};
-use crosstap_export::summary::{Digest, Summary, Wanted};
+use crosstap_export::summary::{Digest, Sample, Summary, Wanted};
 use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, Stretch, read_digest, read_minute};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -29,6 +29,7 @@ pub fn each_minute(
 pub struct Part {
     pub minutes: Range<u64>,
     pub sums: Summary,
+    pub sample: Sample,
     /// A digest's. A minute's are in its sums.
     events: Option<Vec<(u64, Summary)>>,
 }
@@ -54,11 +55,20 @@ pub fn each_part(
             None => None,
         };
         Ok::<_, SinkError>(match digest {
-            Some(Digest { sums, events }) => {
-                stream::iter([Ok(Part { minutes, sums, events: Some(events) })]).boxed()
-            }
+            Some(Digest { sums, events }) => stream::iter([Ok(Part {
+                minutes,
+                sample: Sample::of_digest(&sums),
+                sums,
+                events: Some(events),
+            })])
+            .boxed(),
             None => each_minute(sink, minutes, wanted)
-                .map_ok(|(minute, sums)| Part { minutes: minute..minute + 1, sums, events: None })
+                .map_ok(|(minute, sums)| Part {
+                    minutes: minute..minute + 1,
+                    sample: Sample::of_minute(minute, &sums),
+                    sums,
+                    events: None,
+                })
                 .boxed(),
         })
     };

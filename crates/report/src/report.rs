@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crosstap_export::Problem;
 use crosstap_export::layout::{MINUTE_US, minutes_text};
-use crosstap_export::summary::{Absence, Aggregate, NO_NAME, Scope, Summary, Wanted};
+use crosstap_export::summary::{Absence, Aggregate, Merge, NO_NAME, Pauses, Sample, Scope, Summary, Wanted};
 use crosstap_sink::{Expired, Findings, Sink, SinkError, Source, Stretch, inspect, read_minute, stretches};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
@@ -19,7 +19,7 @@ use crate::time::now_us;
 use crate::time_rows::TimeRows;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
-use crate::{By, Kind, Query, StillOpen, Table, affected, load};
+use crate::{By, Kind, Query, StillOpen, Table, affected, load, pauses};
 
 pub(crate) const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
 
@@ -57,7 +57,12 @@ pub async fn report_with_open(
     let blank = View { summary, kind, by, scope, query, missing, dead_links: &[], doubted_links: &[] };
     let earlier = Earlier::of(query, by)?;
     let mut table = match query.ranked_connections() {
-        Some(filter) => affected::rank(sink, filter, by, query.limit.unwrap_or(usize::MAX), open).await?,
+        Some(filter) => {
+            let paused = pauses::pause_notes(sink, filter.time, None).await?;
+            let mut table = affected::rank(sink, filter, by, query.limit.unwrap_or(usize::MAX), open).await?;
+            table.notes.extend(paused);
+            table
+        }
         None => tabulate(sink, blank).await?,
     };
     if let Some(earlier) = &earlier {
@@ -99,6 +104,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let mut feeds = Feeds::after(before.as_ref(), range.start * MINUTE_US);
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
+    let (mut paused, mut sample) = (Pauses::default(), Sample::default());
     let mut worst_minutes = (kind == Kind::Links && unit.is_none()).then(WorstMinutes::default);
     let mut missing = MissingTaps::within(range.clone());
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
@@ -126,6 +132,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
                 finder.add(minute, events);
             }
         }
+        paused.merge(&part.sums.tables.pauses);
+ sample.merge(&part.sample);
         doubts.add(part.minutes.start, &part.sums);
         site_of_taps.inspect(|site| moves.add(site, part.minutes.start, &part.sums));
         if let Some(time_rows) = &mut time_rows {
@@ -183,6 +191,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     if all.is_abandoned {
         rows.iter_mut().for_each(forget_rates);
     }
+    if unit.is_none() && kind != Kind::Gaps {
+        rows.iter_mut().chain([&mut header]).for_each(|row| row.push(pauses::sampled_cell(sample)));
+    }
     // More may have expired during the reading.
     let expiry = Expired::read(sink).await?.note(Source::Summaries, &query.time.minutes());
     Ok(Table {
@@ -191,6 +202,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         notes: [
             view.dead_link_notes(),
             doubts.notes(view, is_of_links),
+            pauses::report_notes(&paused, sample),
             earlier_doubt.into_iter().chain(expiry).collect(),
         ]
         .concat(),

@@ -4,6 +4,7 @@ use std::io::{self, Write};
 
 use crosstap_export::Problem;
 
+use crate::pauses::SAMPLED_COLUMN;
 use crate::text::{Format, RowPrinter, Value};
 
 /// The columns that say what a row stands for.
@@ -21,7 +22,8 @@ const KEY_COLUMNS: [&str; 11] = [
     "client",
     "prefix",
 ];
-/// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are times.
+/// A table for reading leaves these to its notes, and `missing_taps` too unless its rows are times. It has the
+/// sampled share only if a shard was paused.
 const NOTED_COLUMNS: [&str; 3] = ["missing_from", "missing_to", "retired_taps"];
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
@@ -37,12 +39,14 @@ pub struct Table {
 impl Table {
     /// `width` is the screen's, if a table has to fit one. Only [`Format::Table`] has the notes.
     pub fn print(&self, out: impl Write, format: Format, width: Option<usize>) -> io::Result<()> {
-        let is_noted = |name| {
+        let is_noted = |at: usize| {
+            let name = self.columns[at];
             NOTED_COLUMNS.contains(&name)
+                || (name == SAMPLED_COLUMN
+                    && !self.rows.iter().any(|row| matches!(row[at], Value::Decimal(..100.0))))
                 || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
         };
-        let shown =
-            (0..self.columns.len()).filter(|&at| format != Format::Table || !is_noted(self.columns[at]));
+        let shown = (0..self.columns.len()).filter(|&at| format != Format::Table || !is_noted(at));
         let columns: Vec<String> = shown.clone().map(|at| self.columns[at].to_owned()).collect();
         let mut out = io::BufWriter::new(out);
         let mut printer = RowPrinter::new(&mut out, format, columns)?;

@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use crosstap_export::layout::{DAY_MINUTES, MINUTE_US};
-use crosstap_export::summary::{Aggregate, Summary};
+use crosstap_export::summary::{Aggregate, Merge, Sample, Summary};
 
 use crate::By;
 use crate::load::Part;
 use crate::measures::{Cells, forget_rates};
 use crate::missing::MissingTaps;
+use crate::pauses::sampled_cell;
 use crate::text::Value;
 use crate::view::{NO_KEY, View};
 
@@ -54,6 +55,7 @@ pub struct TimeRows<'a> {
 struct OpenRow {
     minutes: Range<u64>,
     sums: Summary,
+    sample: Sample,
     missing: MissingTaps,
 }
 
@@ -80,6 +82,7 @@ impl<'a> TimeRows<'a> {
         let new = || OpenRow { missing: MissingTaps::within(minutes.clone()), minutes, ..OpenRow::default() };
         let open = self.open.get_or_insert_with(new);
         part.events().for_each(|(minute, events)| open.missing.add_own_minute(minute, events));
+        open.sample.merge(&part.sample);
         match is_first {
             true => open.sums = part.sums,
             false => open.sums.merge(&part.sums),
@@ -98,7 +101,7 @@ impl<'a> TimeRows<'a> {
 
 impl OpenRow {
     fn close(self, blank: View) -> Row {
-        let OpenRow { minutes, sums, missing } = self;
+        let OpenRow { minutes, sums, sample, missing } = self;
         let view = View { summary: &sums, missing: &missing, ..blank };
         let mut last = missing.cells();
         let (has_traffic, mut measures) = if view.query.link.is_some() {
@@ -114,7 +117,8 @@ impl OpenRow {
         if sums.is_abandoned {
             [&mut measures, &mut last].into_iter().for_each(forget_rates);
         }
-        let is_shown = has_traffic || missing.has_missing() || sums.is_abandoned;
+        last.push(sampled_cell(sample));
+        let is_shown = has_traffic || missing.has_missing() || sums.is_abandoned || !sample.is_whole();
         Row { minutes, measures, last, is_shown }
     }
 }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crosstap_export::layout::{MINUTE_US, minute_of};
-use crosstap_export::summary::{Aggregate, Key, LinkStats, Scope, Summary, Wanted};
+use crosstap_export::summary::{Aggregate, Key, LinkStats, Sample, Scope, Summary, Wanted};
 use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
 use crosstap_timing::{DEFAULT_IDLE_TIMEOUT_US, SECOND};
 
@@ -36,6 +36,8 @@ const MOST_LINKS: usize = 1000;
 /// One minute's figures.
 pub struct Traffic {
     pub end_us: u64,
+    /// The share of the traffic that the figures rest on. It is under 1 while shards are paused.
+    pub sampled_ratio: f64,
     /// The total, and then taps, sites and prefix groups.
     pub places: Vec<TrafficRow>,
     pub links: Vec<TrafficRow>,
@@ -47,7 +49,7 @@ pub struct TrafficRow {
     /// What the row stands for.
     pub labels: Vec<(&'static str, String)>,
     cells: Cells,
-    /// None of its traffic is known to be missing.
+    /// None of its traffic is known to be missing, but for that of paused shards.
     is_whole: bool,
 }
 
@@ -95,6 +97,7 @@ pub async fn latest_traffic(sink: &Sink, now_us: u64) -> Result<Option<Traffic>,
     finder.doubt(found.doubtful);
     let minute = Minute {
         start_us: number * MINUTE_US,
+        sample: Sample::of_minute(number, &summary),
         lacks_files: finder.first_doubtful(&(number..number + 1)).is_some(),
         is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
     };
@@ -119,7 +122,13 @@ pub async fn latest_traffic(sink: &Sink, now_us: u64) -> Result<Option<Traffic>,
     let mut links = minute.links(view);
     omitted.push(("link", links.len().saturating_sub(MOST_LINKS)));
     links.truncate(MOST_LINKS);
-    Ok(Some(Traffic { end_us: minute.start_us + MINUTE_US, places, links, omitted }))
+    Ok(Some(Traffic {
+        end_us: minute.start_us + MINUTE_US,
+        sampled_ratio: minute.sample.percent() / 100.0,
+        places,
+        links,
+        omitted,
+    }))
 }
 
 /// Also returns whether the sink ends within that minute.
@@ -150,6 +159,7 @@ fn sampled_us(summary: &Summary) -> Option<u64> {
 
 struct Minute {
     start_us: u64,
+    sample: Sample,
     /// A summary is missing, damaged or abandoned.
     lacks_files: bool,
     /// The sink begins or ends with it, so it was watched only in part.

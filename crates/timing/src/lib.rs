@@ -1,6 +1,7 @@
 //! The time constants that depend on each other, in microseconds. Each relation between them is asserted at
 //! compile time, with its reason. A constant that stands alone stays beside its use.
 
+pub mod spans;
 mod steady;
 
 pub use steady::SteadyTime;
@@ -13,6 +14,8 @@ pub const ROUND_TRIP_US: u64 = 300 * MILLISECOND;
 
 // Links
 
+/// How often a node is told that a peer's copy is still arriving.
+pub const COPY_NOTICE_US: u64 = 200 * MILLISECOND;
 /// Connecting takes a round trip each for TCP, TLS and the node's acceptance.
 pub const HANDSHAKE_ROUND_TRIPS: u64 = 3;
 /// How long a caller waits for a new link and a first answer on it, before it tries afresh.

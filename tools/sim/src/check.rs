@@ -38,6 +38,8 @@ pub enum Violation {
     NeedlesslyPartial(String),
     /// A tap was given up on before it was due, or after it was back.
     NeedlessGiveUp(String),
+    /// Shards were paused without lasting overload.
+    NeedlessPause(String),
     /// The timeouts are not those that were ordered, or hold from the wrong time.
     WrongSettings(String),
     UncountedEviction(String),
@@ -76,6 +78,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
 
     one_record_each(&exported)?;
     acknowledged_packets_count_once(world, &exported)?;
+    world.paused_shards_acknowledge_nothing()?;
     let reference = Reference::new(world, world.schedule_of_timeouts());
     whole_records_are_right(world, &reference, &exported)?;
     if world.scenario.wrong_clock.is_some() {
@@ -231,7 +234,9 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
     let (gaps, schedule) = (possible_gaps(world), world.schedule_of_timeouts());
     let early = world.early_exports();
     every_give_up_has_a_cause(world, &gaps)?;
-    for records in exported.values() {
+    let sharding = Sharding::new(HASH_KEY, world.scenario.layout.shards);
+    for (key, records) in exported {
+        let shard = ShardId(sharding.shard_of(key));
         let has_gap = |tap: usize| {
             let is_near = |gap: &Range<u64>, record| overlap(gap, &exposure_us(record, &schedule));
             gaps.iter().any(|Gap { tap: of, span_us, .. }| {
@@ -246,6 +251,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             PartialReason::AfterGap => {
                 let tries_us = earlier_tries_us(record, &schedule);
                 !gaps.iter().any(|gap| overlap(&gap.span_us, &tries_us))
+                    && !world.pauses.touch(shard, &tries_us)
                     && world.abandoned_before_us == 0
                     && world.bug.is_none()
             }
@@ -256,7 +262,11 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             PartialReason::TapBehind => {
                 names_a_healthy_tap || !early.has_cause(record, world.capture_time_us(*arrived_us), of_key())
             }
-            PartialReason::StateLost => world.abandoned_before_us == 0 && world.bug.is_none(),
+            PartialReason::StateLost => {
+                world.abandoned_before_us == 0
+                    && world.bug.is_none()
+                    && !of_key().any(|record| world.pauses.touch(shard, &exposure_us(record, &schedule)))
+            }
             // No simulated tap reads a capture.
             PartialReason::Unwatched | PartialReason::SkippedTunnel => true,
             // Alone, these are compared with the reference.

@@ -28,7 +28,11 @@ impl World<'_> {
         });
         // A tap that is away is waited for until it is given up on.
         let away = possible_gaps(self).into_iter().filter(|gap| gap.give_up_from_us.is_some());
-        let waits = silences.chain(slowed).chain(away.map(|gap| (gap.tap, gap.span_us)));
+        // A node's full link passes for slow taps.
+        let overloaded = (0..self.scenario.taps)
+            .filter(|_| self.pauses.are_allowed)
+            .map(|tap| (tap, self.workload.start_us..self.workload.end_us));
+        let waits = silences.chain(slowed).chain(overloaded).chain(away.map(|gap| (gap.tap, gap.span_us)));
         let lag_us = self.tap_lag_us.iter().max().copied().unwrap_or(0);
         let wait = |(tap, span_us): (usize, std::ops::Range<u64>)| Wait {
             tap: tap as _,

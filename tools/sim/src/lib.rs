@@ -28,7 +28,10 @@ mod marks;
 mod network;
 mod operator;
 #[cfg(test)]
+mod overload;
+#[cfg(test)]
 mod panics;
+mod pauses;
 mod processor;
 mod raft;
 mod recovery;

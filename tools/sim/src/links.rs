@@ -4,7 +4,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_cluster::node::{Input, LinkId};
-use crosstap_timing::SECOND;
+use crosstap_protocol::ids::NodeId;
+use crosstap_timing::{COPY_NOTICE_US, SECOND};
 
 use crate::world::{Event, QUANTUM_US, World};
 
@@ -77,6 +78,9 @@ impl World<'_> {
             let sending = inbound.streams.keys().filter_map(|&stream| match stream {
                 Stream::Tap(link) if self.now_us.is_multiple_of(SECOND / 2) => {
                     Some(Input::TapSending { link })
+                }
+                Stream::Stores(from) if self.now_us.is_multiple_of(COPY_NOTICE_US) => {
+                    Some(Input::CopyArriving { from: NodeId(from as u16), for_us: COPY_NOTICE_US })
                 }
                 _ => None,
             });

@@ -14,6 +14,8 @@ use crate::workload::HASH_KEY;
 #[derive(Clone, Copy, Default)]
 pub struct Speed {
     pub us_per_packet: f64,
+    /// For a shard's step that has any packet.
+    pub us_per_step: f64,
     /// For each byte of a delta.
     pub cut_us_per_byte: f64,
 }
@@ -66,7 +68,9 @@ impl Threads {
         {
             let finished = task.run_observed(&mut self.scratch, observe);
             let (packets, delta_bytes) = finished.effort();
-            let takes_us = packets as f64 * speed.us_per_packet + delta_bytes as f64 * speed.cut_us_per_byte;
+            let takes_us = packets as f64 * speed.us_per_packet
+                + packets.min(1) as f64 * speed.us_per_step
+                + delta_bytes as f64 * speed.cut_us_per_byte;
             *running = Some(Running { finished, began_us: now_us, takes_us: takes_us as u64 });
         } else {
             return false;

@@ -155,6 +155,7 @@ impl World<'_> {
                 let is_apart = crate::check::recordings_stay_apart(&taps, &self.raft.cluster);
                 self.violation = self.violation.take().or(is_apart.err());
             }
+            Command::Pause { .. } => self.violation = self.violation.take().or(self.note_pauses().err()),
             Command::Admin(AdminCommand { sequence: own, change: Admin::Set(change), .. })
                 if *own == sequence =>
             {

@@ -33,6 +33,7 @@ pub fn check(
         world.figures.is_whole =
             is_whole(world, records) && !reference.ends_in_the_past && reference.undecided.is_empty();
         let mut gaps_us: Vec<_> = possible_gaps(world).into_iter().map(|gap| gap.span_us).collect();
+        gaps_us.extend(world.pauses.spans_us());
         gaps_us.extend((world.scenario.cramped || world.bug.is_some()).then_some(0..u64::MAX));
         differences.extend(match world.figures.is_whole {
             true => summaries.differences(&reference.summaries, &world.early_exports().waits),

@@ -24,6 +24,7 @@ use crate::host::{Bug, Host, ProcessId};
 use crate::marks::{FIRST_SINK, Places};
 use crate::network::{Network, Party};
 use crate::operator::RETIRE_THE_DEAD_US;
+use crate::pauses::Pauses;
 use crate::raft::Raft;
 use crate::reference::Declarations;
 use crate::repeats::Repeats;
@@ -84,6 +85,7 @@ pub struct World<'a> {
     pub sink_link: SinkLink,
     pub places: Places,
     pub bug: Option<Bug>,
+    pub pauses: Pauses,
     pub figures: Figures,
 }
 
@@ -171,6 +173,7 @@ impl<'a> World<'a> {
             sink_link: SinkLink::default(),
             places: Places::default(),
             bug: None,
+            pauses: Pauses::default(),
             figures: Figures::default(),
         };
         let declared = (0..scenario.taps).filter(|&tap| !scenario.has_fault(tap, Kind::TapAdded));
@@ -234,7 +237,9 @@ impl<'a> World<'a> {
         let mut owned_us = None;
         // Recorded traffic stands still until a dead tap is retired.
         let waits = (0..self.scenario.taps).any(|tap| self.scenario.kills_for_good(tap));
-        let give_up_us = GIVE_UP_US + if waits { RETIRE_THE_DEAD_US } else { 0 };
+        let overload_us =
+            if self.pauses.are_allowed { self.workload.end_us - self.workload.start_us } else { 0 };
+        let give_up_us = GIVE_UP_US + overload_us + if waits { RETIRE_THE_DEAD_US } else { 0 };
         while !self.is_finished() && self.now_us < until_us {
             if self.now_us > give_up_us {
                 let cluster = &self.raft.cluster;

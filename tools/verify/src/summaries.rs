@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_export::Labels;
 use crosstap_export::layout::{self, MINUTE_US};
 use crosstap_export::summary::{Aggregate, Count, LinkStats, Merge, NO_NAME, Scope, Summary, Table, Wanted};
-use crosstap_record::{Path, Record, Traffic};
+use crosstap_record::{PartialReason, Path, Record, Traffic};
 
 use crate::early::split;
 use crate::{Closings, DEADLINE_US, Deadline, PacketTimes, Wait};
@@ -151,8 +151,7 @@ impl Summaries {
                 ..(minute + 1) * MINUTE_US + COPIES_APART_US;
             let is_alive =
                 |record: &Record| record.first_seen_us < span_us.end && record.last_seen_us >= span_us.start;
-            let has_partial =
-                || records.iter().any(|record| !record.missing_taps.is_empty() && is_alive(record));
+            let has_partial = || records.iter().any(|record| lacks_packets(record) && is_alive(record));
             let mut earlier = gaps_us.iter().filter(|gap| gap.start < span_us.end);
             earlier.all(|gap| gap.end <= span_us.start && !has_partial())
         };
@@ -290,6 +289,10 @@ impl Summaries {
     }
 }
 
+fn lacks_packets(record: &Record) -> bool {
+    !record.missing_taps.is_empty() || record.partial_reasons.contains(PartialReason::StateLost)
+}
+
 fn sums_of(records: &[&Record]) -> BTreeMap<&'static str, i64> {
     let mut sums = BTreeMap::new();
     for record in records {
@@ -304,7 +307,10 @@ fn sums_of(records: &[&Record]) -> BTreeMap<&'static str, i64> {
 }
 
 fn total(summary: &Summary) -> Aggregate {
-    summary.tables.aggregates(Scope::Total).get((NO_NAME, NO_NAME)).cloned().unwrap_or_default()
+    let mut total =
+        summary.tables.aggregates(Scope::Total).get((NO_NAME, NO_NAME)).cloned().unwrap_or_default();
+    total.merge(&summary.tables.pauses.cut);
+    total
 }
 
 /// Of what is used and what is left out together. `column` is `connections`, or one of the traffic's.

@@ -1,7 +1,7 @@
 //! `crosstap connections`: looks up the connections that the running nodes hold.
 
 use anyhow::ensure;
-use crosstap_connections::{Survey, Surveyor};
+use crosstap_connections::{ShardFinder, Survey, Surveyor};
 use crosstap_net::{AdminClient, Identity};
 use crosstap_report::{Joined, RecordFilter};
 use crosstap_sink::Sink;
@@ -28,7 +28,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, limit) = (args.config.load()?, args.listing.limit());
     let sink = Sink::open_marked(&config.sink, None)?;
     let Survey { pieces, position_us, has_more, mut doubts } =
-        Surveyor::new(AdminClient::reader(&config, Identity::Admin)?).ask(&args.filter, limit).await?;
+        Surveyor::new(AdminClient::reader(&config, Identity::Admin)?)
+            .with_shards(ShardFinder::new(&config)?)
+            .ask(&args.filter, limit)
+            .await?;
     let mut rows = args.listing.start(Listed { is_joined: true, is_held: true })?;
     if limit > 0 {
         let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);

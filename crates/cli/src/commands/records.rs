@@ -1,12 +1,17 @@
 //! `crosstap records`: looks up exported records.
 
 use std::ops::ControlFlow;
+use std::path::PathBuf;
 use std::time::Duration;
 
+use crosstap_config::Config;
+use crosstap_connections::ShardFinder;
 use crosstap_export::{Labels, Problem};
 use crosstap_output::{Search, Table};
 use crosstap_record::Record;
-use crosstap_report::{JoinLimits, Joined, RecordFilter, RecordStore, find_connections, find_records};
+use crosstap_report::{
+    JoinLimits, Joined, RecordFilter, RecordStore, find_connections, find_records, pause_notes,
+};
 use crosstap_sink::{Order, Sink};
 use futures::{StreamExt, TryStreamExt};
 
@@ -34,6 +39,11 @@ pub struct Args {
     /// Seek pieces no further than this outside the time range, to read less [default: the whole sink]
     #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, requires = "joined")]
     margin: Option<Duration>,
+    // Spares a look-up of one connection the notes on other shards' pauses. Off, since it needs the cluster's
+    // credentials. Give it when a connection is not found. The gain was not measured. See journal/overload.md.
+    /// With two --endpoint, tell only of the pauses of that connection's shard in this cluster
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     #[command(flatten)]
     listing: Listing,
     #[command(flatten)]
@@ -52,6 +62,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         None => Place::Sink(Sink::open_for_reading(&args.sink).await?),
     };
     args.filter.check()?;
+    let shard = match &args.config {
+        Some(path) => ShardFinder::new(&Config::load(path)?)?.shard_of(&args.filter),
+        None => None,
+    };
     let mut rows = args.listing.start(Listed { is_joined: args.joined, is_held: false })?;
     let limit = args.listing.limit();
     let problems = if limit == 0 {
@@ -69,10 +83,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .await?
     };
     let printed = rows.finish()?;
-    if let Place::Sink(sink) = &place
-        && let Some(note) = args.filter.expiry_note(sink).await?
-    {
-        eprintln!("crosstap: {note}");
+    if let Place::Sink(sink) = &place {
+        let expiry = args.filter.expiry_note(sink).await?;
+        let pauses =
+            if printed < limit { pause_notes(sink, args.filter.time, shard).await? } else { Vec::new() };
+        expiry.iter().chain(&pauses).for_each(|note| eprintln!("crosstap: {note}"));
     }
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {

@@ -160,6 +160,15 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             "{label:<11}{name} has been on one batch of shard {shard} for {taken_s} s: {packets} packets, the most between {key}"
         )?;
     }
+    if let Some(since_us) = status.paused_since_us {
+        let (paused, all) = (status.paused_shards, status.shards);
+        let since = humantime::format_rfc3339_seconds(output::system_time(since_us));
+        writeln!(
+            out,
+            "PAUSED     the highest {paused} of {all} shards, for overload since {since}.\n           \
+             Their packets are refused, and spooled at the taps. They return by themselves."
+        )?;
+    }
     print_stopped(out, &status.stopped_shards)
 }
 

@@ -38,8 +38,15 @@ impl Capacities {
         reports: &[(NodeId, &Report)],
         now: SteadyTime,
     ) -> Vec<(NodeId, u8)> {
-        // One bad window may be a hiccup, so a second one has to agree.
-        let lower_after_us = cluster.layout.step_us.max(USAGE_WINDOW_US) + USAGE_WINDOW_US;
+        let overloaded = reports.iter().filter(|(_, report)| busy_percent(report) > Some(100));
+        let are_most_overloaded = 2 * overloaded.count() > reports.len();
+        let lower_after_us = if cluster.pause.shards > 0 || are_most_overloaded {
+            // Overloaded nodes work in fits, and each move adds to their load.
+            RAISE_CAPACITY_US
+        } else {
+            // One bad window may be a hiccup, so a second one has to agree.
+            cluster.layout.step_us.max(USAGE_WINDOW_US) + USAGE_WINDOW_US
+        };
         let (mut earlier, mut changes) = (std::mem::take(&mut self.doubts), Vec::new());
         for (node, measured) in measure(cluster, reports) {
             let rating = cluster.member(node).capacity;
@@ -61,6 +68,11 @@ impl Capacities {
         }
         changes
     }
+}
+
+/// How busy a node's workers or link are, whichever is busier.
+pub fn busy_percent(report: &Report) -> Option<u64> {
+    report.usage.map(|usage| usage.workers_percent.max(usage.link_percent))
 }
 
 /// The capacity that each report shows. A node without shards, or with only recorded traffic, is taken to be sound.
@@ -140,6 +152,13 @@ mod tests {
         let mut pair = Pair::new();
         assert_eq!(pair.play(0..5, [80, 40]), [75, 100]);
         assert_eq!(pair.play(5..300, [80, 40]), [75, 100]);
+    }
+
+    #[test]
+    fn among_overloaded_nodes_only_a_lasting_difference_counts() {
+        let mut pair = Pair::new();
+        assert_eq!(pair.play(0..19, [200, 150]), [100, 100]);
+        assert_eq!(pair.play(19..22, [200, 150]), [75, 100]);
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod hung_shards;
 mod leadership;
 mod moves;
 mod node_monitor;
+mod overload;
 mod placement;
 mod progress;
 mod shares;
@@ -23,6 +24,8 @@ pub use leadership::StepDown;
 use leadership::{HEARD_US, HEARSAY_US, Leadership};
 use moves::Moves;
 use node_monitor::{NodeMonitor, Symptoms};
+pub(crate) use overload::Feeds;
+use overload::Overload;
 use placement::Health;
 use progress::Progress;
 use tap_monitor::{TapFindings, TapMonitor};
@@ -62,6 +65,7 @@ pub struct Controller {
     hung_shards: HungShards,
     next_stop: SteadyTime,
     capacities: Capacities,
+    overload: Overload,
     tap_monitor: TapMonitor,
 }
 
@@ -74,6 +78,7 @@ impl Controller {
             voters: Vec::new(),
             leadership: Leadership::default(),
             capacities: Capacities::default(),
+            overload: Overload::default(),
             tap_monitor: TapMonitor::default(),
             awake_since: SteadyTime::ZERO,
             leading_since: None,
@@ -186,6 +191,20 @@ impl Controller {
             commands.extend(self.place(cluster, &health, ratings, now));
         }
         commands
+    }
+
+    /// Pauses shards, or lets some return. Every voter watches the load, so that a new leader need not begin afresh.
+    pub(crate) fn review_load(
+        &mut self,
+        cluster: &ClusterState,
+        feeds: Option<Feeds>,
+        now: SteadyTime,
+    ) -> Option<Command> {
+        let report_of = |(node, _)| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
+        let reports: Vec<_> = cluster.nodes().filter_map(report_of).collect();
+        let shards = self.overload.review(cluster, feeds, &reports, now);
+        (self.leading_since.is_some() && shards != cluster.pause.shards)
+            .then_some(Command::Pause { changed_version: cluster.pause.changed_version, shards })
     }
 
     pub fn poll_step_down(&mut self) -> Option<StepDown> {

@@ -45,7 +45,7 @@ impl Moves {
         self.planned.get(&shard).map(|planned| planned.to)
     }
 
-    /// Plans moves from draining nodes, and then from the fullest, to the `stable` nodes.
+    /// Plans moves from draining nodes, and then from the fullest, to the `stable` nodes. `plan` is a run of the shards.
     /// `is_settled` says whether a shard's owner runs, and has had it before this plan.
     pub fn even_out(
         &mut self,
@@ -58,7 +58,9 @@ impl Moves {
         let is_free = |p: &Placement| is_settled(p) && p.moving_to.is_none();
         // A move stays planned until it is made, unless it has stopped evening anything out.
         self.planned.retain(|shard, &mut Move { from, to }| {
-            let p = &plan[shard.index()];
+            let Ok(p) = plan.binary_search_by_key(shard, |p| p.shard).map(|at| &plan[at]) else {
+                return true;
+            };
             let stays = is_free(p) && p.owner == Some(from) && stable.contains(&to);
             let helps = stays && shares.would_even_out(from, to);
             if helps {

@@ -43,29 +43,34 @@ pub fn plan(cluster: &ClusterState, health: &[Health], moves: &mut Moves, now: S
     let mut plan: Vec<_> = current.clone().collect();
 
     let has_owner = |p: &Placement| p.owner.is_some_and(|node| level(node) > Health::Gone);
-    let mut shares = Shares::new(cluster);
-    for p in &mut plan {
-        p.moving_to = p.moving_to.filter(|target| has_owner(p) && healthy.contains(target));
-        if let Some(node) = p.moving_to.or(p.owner).filter(|_| has_owner(p)) {
-            shares.add(node);
+    // Paused shards are shared out apart from the others, so that a pause relieves every node alike.
+    let (unpaused, paused) = plan.split_at_mut(cluster.unpaused_shards().into());
+    for plan in [unpaused, paused] {
+        let mut shares = Shares::new(cluster);
+        for p in &mut *plan {
+            p.moving_to = p.moving_to.filter(|target| has_owner(p) && healthy.contains(target));
+            if let Some(node) = p.moving_to.or(p.owner).filter(|_| has_owner(p)) {
+                shares.add(node);
+            }
         }
-    }
 
-    // The standby usually has the shard's state on its disk, so it is the quickest target. But when a site fails,
-    // the standbys alone could be left with far more than their share.
-    let fair_part = fair_parts(cluster, plan.len(), &healthy);
-    let most = |node| fair_part(node) + fair_part(node) / SLACK_ONE_IN;
-    for p in plan.iter_mut().filter(|p| !has_owner(p)) {
-        let standby = p.standby.filter(|&node| healthy.contains(&node) && shares.count(node) < most(node));
-        if let Some(target) = standby.or_else(|| shares.lightest(&healthy)) {
-            p.owner = Some(target);
-            shares.add(target);
+        // The standby usually has the shard's state on its disk, so it is the quickest target. But when a site fails,
+        // the standbys alone could be left with far more than their share.
+        let fair_part = fair_parts(cluster, plan.len(), &healthy);
+        let most = |node| fair_part(node) + fair_part(node) / SLACK_ONE_IN;
+        for p in plan.iter_mut().filter(|p| !has_owner(p)) {
+            let standby =
+                p.standby.filter(|&node| healthy.contains(&node) && shares.count(node) < most(node));
+            if let Some(target) = standby.or_else(|| shares.lightest(&healthy)) {
+                p.owner = Some(target);
+                shares.add(target);
+            }
         }
-    }
 
-    moves.even_out(cluster, &plan, shares, &stable, |p| {
-        has_owner(p) && p.owner == cluster.shard(p.shard).owner
-    });
+        moves.even_out(cluster, plan, shares, &stable, |p| {
+            has_owner(p) && p.owner == cluster.shard(p.shard).owner
+        });
+    }
     moves.hand_over(cluster, &mut plan, now);
     scatter_standbys(cluster, &mut plan, &at_least(Health::Suspect), moves);
     plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()

@@ -106,6 +106,10 @@ impl Ingest {
         None
     }
 
+    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: u64, now: SteadyTime) {
+        self.turns.handle_copy_arriving(from, for_us, now);
+    }
+
     /// Call it after a tap's message, and whenever the analysis has moved on. `awaited` is the first slices that it
     /// has yet to take.
     pub fn give_turns(&mut self, cx: &mut Context, awaited: Option<Place>, spare: SpareMemory) {

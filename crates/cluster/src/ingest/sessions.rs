@@ -328,7 +328,7 @@ impl TapSession {
     fn send_acks(&self, cx: &mut Context, link: LinkId, shards: &Shards, ids: &[ShardId]) {
         let Some(RegisteredFeed { tap, incarnation }) = self.registered else { return };
         let acks: Vec<_> =
-            ids.iter().filter_map(|&shard| shards.shard_ack(shard, tap, incarnation)).collect();
+            ids.iter().filter_map(|&shard| shards.shard_ack(cx, shard, tap, incarnation)).collect();
         if !acks.is_empty() {
             cx.emit(Output::ToTap { link, message: ToTap::ShardAcks(acks) });
         }

@@ -49,6 +49,11 @@ pub enum Input {
     TapSending {
         link: LinkId,
     },
+    /// More of a peer's copy has arrived in the last [`COPY_NOTICE_US`](crosstap_timing::COPY_NOTICE_US), but not all.
+    CopyArriving {
+        from: NodeId,
+        for_us: u64,
+    },
     TapClosed {
         link: LinkId,
         /// Whether the agent or its host is known to have closed it. A firewall or a proxy can end a link too.

@@ -221,7 +221,7 @@ impl Shards {
     }
 
     /// The ack for one feed, or `None` if the shard is not being served or the feed has been replaced.
-    pub fn shard_ack(&self, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
+    pub fn shard_ack(&self, cx: &Context, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
         let Owned { assigned_version, state: State::Serving { committed_us, ack_states, .. } } =
             self.owned.get(&shard)?
         else {
@@ -230,7 +230,13 @@ impl Shards {
         let unknown = AckState::default();
         let refused =
             ack_states.get(usize::from(tap)).unwrap_or(&unknown).refused(incarnation, *committed_us)?;
-        Some(ShardAck { shard, assigned_version: *assigned_version, committed_us: *committed_us, refused })
+        Some(ShardAck {
+            shard,
+            assigned_version: *assigned_version,
+            committed_us: *committed_us,
+            refused,
+            is_paused: cx.cluster.is_paused(shard),
+        })
     }
 
     pub fn ids(&self) -> Vec<ShardId> {

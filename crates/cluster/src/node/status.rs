@@ -118,6 +118,7 @@ impl Node {
             reason: stop.reason.clone(),
             frozen: cluster.mode(shard) == ShardMode::Frozen,
         });
+        let paused_shards = cluster.layout.shards - cluster.unpaused_shards();
         let time_ahead_us = self.clocks.ahead_us(cluster, highest_us, now);
         let is_refused = |(id, tap): (usize, &Tap)| {
             tap.is_live()
@@ -156,6 +157,8 @@ impl Node {
                 .collect(),
             unreadable_files: lost_files.map(|file| file.id).collect(),
             stopped_shards: stopped_shards.collect(),
+            paused_shards,
+            paused_since_us: (paused_shards > 0).then_some(cluster.pause.since_us),
             nodes: nodes.collect(),
             taps: taps.collect(),
             outcomes: self.outcomes.outcomes(now),

@@ -11,6 +11,7 @@ mod apply;
 mod command;
 mod gaps;
 mod objects;
+mod pause;
 mod settings;
 mod sink;
 mod stop;
@@ -33,6 +34,7 @@ use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
 pub use gaps::MissedTime;
 pub use objects::{Deadline, Delta, ObjectRef, OutboxFile, Silence};
+pub use pause::Pause;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
 pub use sink::{SinkId, StatedSink};
@@ -67,6 +69,7 @@ pub struct ClusterState {
     /// The minutes of which an operator has given up traffic, until the sink says so too.
     pub abandoned_minutes: BTreeSet<u64>,
     pub sink: Arc<StatedSink>,
+    pub pause: Pause,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,6 +131,7 @@ impl ClusterState {
             stopped: BTreeMap::new(),
             abandoned_minutes: BTreeSet::new(),
             sink: Arc::default(),
+            pause: Pause::default(),
         };
         nodes.into_iter().for_each(|spec| cluster.add_node(spec));
         cluster.add_taps(taps);

@@ -4,8 +4,8 @@ use bytes::Bytes;
 
 use super::{AckState, Dates, Wait};
 
-/// A delta is this byte, the ack states, the wait and the [`Dates`] in postcard encoding, and the tracker's changes,
-/// which a frozen shard leaves out. Format 1 has no wait and no dates. Format 2 has no held batch, and format 3 at most one.
+/// A delta is this byte, the ack states, the wait, the [`Dates`] and the end of the last pause in postcard encoding, and the tracker's changes,
+/// which a frozen shard leaves out. Format 1 has no wait and no dates. Format 2 has no held batch, and format 3 at most one and no pause.
 const DELTA_FORMAT: u8 = 4;
 
 #[derive(Default)]
@@ -13,12 +13,20 @@ pub struct Envelope {
     pub ack_states: Vec<AckState>,
     pub wait: Wait,
     pub dates: Dates,
+    /// The end of the last step that the shard was paused in.
+    pub paused_until_us: u64,
 }
 
 impl Envelope {
     /// The start of a delta. The tracker's changes follow it.
     pub fn encode(&self) -> Vec<u8> {
-        let head = (&self.ack_states, &self.wait, &self.dates.least_lag_us, &self.dates.held_us);
+        let head = (
+            &self.ack_states,
+            &self.wait,
+            &self.dates.least_lag_us,
+            &self.dates.held_us,
+            self.paused_until_us,
+        );
         postcard::to_extend(&head, vec![DELTA_FORMAT]).expect("they have no unserialisable parts")
     }
 
@@ -43,6 +51,9 @@ impl Envelope {
         // An `Option` is encoded like a list of none or one.
         if format >= 3 {
             (self.dates.held_us, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if format >= 4 {
+            (self.paused_until_us, rest) = postcard::take_from_bytes(rest)?;
         }
         Ok(rest)
     }

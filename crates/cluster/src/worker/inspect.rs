@@ -24,7 +24,7 @@ pub enum NextPart {
     Ready(Inspection),
     /// Its shard is busy, or a commit needs the thread. Ask again when a task has finished.
     Later,
-    /// Its shard is stopped or has left, so what that has shown is void. The scan goes on with the next.
+    /// Its shard is stopped or paused, or has left, so what that has shown is void. The scan goes on with the next.
     Void,
     Finished,
 }
@@ -63,7 +63,8 @@ impl Workers {
         let Some(&id) = scan.left.last().filter(|_| scan.boot_nonce == self.boot_nonce) else {
             return NextPart::Finished;
         };
-        match self.shards.get(&id).filter(|shard| shard.mode == ShardMode::Running) {
+        match self.shards.get(&id).filter(|shard| shard.mode == ShardMode::Running && id < self.first_paused)
+        {
             None => {
                 scan.leave_shard();
                 NextPart::Void

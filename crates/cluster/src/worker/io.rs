@@ -25,6 +25,8 @@ pub enum Job {
         labels: Arc<Labels>,
     },
     Schedule(Schedule),
+    /// The shards from this one up are paused, and no others.
+    PauseFrom(ShardId),
     Budget {
         shard_bytes: usize,
     },

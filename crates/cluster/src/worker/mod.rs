@@ -74,6 +74,7 @@ pub struct Workers {
     spans: CaptureSpans,
     labels: Arc<Labels>,
     shards: BTreeMap<ShardId, Shard>,
+    first_paused: ShardId,
     /// Shards that can take a step, by position, so that the oldest goes first.
     ready: BTreeSet<(u64, ShardId)>,
     /// Shards that are taking one, by the position that they had.
@@ -119,6 +120,7 @@ impl Workers {
             spans: CaptureSpans::default(),
             labels: Arc::default(),
             shards: BTreeMap::new(),
+            first_paused: ShardId(cluster.layout.shards),
             ready: BTreeSet::new(),
             stepping: BTreeSet::new(),
             loads: VecDeque::new(),
@@ -144,6 +146,7 @@ impl Workers {
             Job::Reset { boot_nonce } => self.reset(boot_nonce),
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Schedule(schedule) => self.set_schedule(schedule),
+            Job::PauseFrom(shard) => self.first_paused = shard,
             Job::Budget { shard_bytes } => {
                 let sizes = self.shards.iter().map(|(&id, shard)| (id, shard.sizes.table_bytes));
                 self.tables = TableBudget::new(shard_bytes, self.threads, sizes);

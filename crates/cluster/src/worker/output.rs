@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_conntrack::Schedule;
+use crosstap_export::summary::PausedShard;
 use crosstap_export::{Chunk, Exporter, Labels};
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LinkBooking, RecordBatch};
+use crosstap_record::{Booking, Closing, LinkBooking, PartialReason, PartialScope, RecordBatch};
 
 use super::WorkCounters;
 
@@ -20,12 +21,20 @@ pub struct Output {
     /// The exporter's.
     labels: Arc<Labels>,
     pub counters: WorkCounters,
+    /// Whether the shard that is being tracked is paused, or has just returned. What it leaves out was then cut by the pause.
+    /// That is outside the reports' sample, and must not pass for a hole in it.
+    pub is_near_pause: bool,
 }
 
 impl Output {
     pub fn new(labels: &Arc<Labels>, step_us: u64, schedule: &Schedule) -> Output {
         let counters = WorkCounters::new(step_us, schedule);
-        Output { exporter: Exporter::new(labels.clone()), labels: labels.clone(), counters }
+        Output {
+            exporter: Exporter::new(labels.clone()),
+            labels: labels.clone(),
+            counters,
+            is_near_pause: false,
+        }
     }
 
     /// Follows the changes of taps and timeouts since it was last used.
@@ -45,6 +54,14 @@ impl Output {
         }
     }
 
+    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<u64>) {
+        self.exporter.note_pause(shard, span_us);
+    }
+
+    fn is_cut_by_pause(&self, scope: Option<PartialScope>) -> bool {
+        self.is_near_pause && scope == Some(PartialScope::OwnTaps)
+    }
+
     /// What it takes of the output budget.
     pub fn bytes(&self) -> usize {
         self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES)
@@ -58,14 +75,26 @@ impl Output {
 impl crosstap_conntrack::Output for Output {
     fn write(&mut self, batch: &RecordBatch) {
         self.counters.write(batch);
+        let is_cut = |row: Closing| row.partial_reasons.contains(PartialReason::StateLost);
+        if self.is_near_pause && !batch.narrow().is_empty() && batch.closings().any(is_cut) {
+            // The exporter would book narrow rows itself.
+            batch.book_narrow(|booking| self.book(booking));
+            return self.exporter.write(&batch.records().collect());
+        }
         self.exporter.write(batch);
     }
 
     fn book(&mut self, booking: &Booking) {
-        self.exporter.book(booking);
+        if self.is_cut_by_pause(booking.scope) {
+            self.exporter.book_cut_by_pause(booking)
+        } else {
+            self.exporter.book(booking)
+        }
     }
 
     fn book_links(&mut self, booking: &LinkBooking) {
-        self.exporter.book_links(booking);
+        if !self.is_cut_by_pause(booking.scope) {
+            self.exporter.book_links(booking);
+        }
     }
 }

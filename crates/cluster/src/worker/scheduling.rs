@@ -128,7 +128,7 @@ impl Workers {
         self.ready.remove(&(position_us, id));
         self.stepping.insert((position_us, id));
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
-        let step = shard.plan_step(&self.taps);
+        let step = shard.plan_step(&self.taps, id >= self.first_paused);
         self.minutes.extend((step.to_us > position_us).then_some(minute_of(step.to_us)));
         if shard.is_ready(&self.taps) {
             self.ready.insert((step.to_us, id));

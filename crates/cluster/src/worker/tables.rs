@@ -5,22 +5,30 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_conntrack::{CaptureSpans, Due, Schedule, Scratch, Stats, Tracker};
+use crosstap_export::summary::PausedShard;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
 use crosstap_slice::Slice;
+use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US};
 
 use super::ShardState;
 use super::envelope::Envelope;
 use super::output::Output;
 use crate::state::ShardMode;
 
+/// A connection that is picked up after a pause has been counted so long after its first packet.
+const COUNTED_WITHIN_US: u64 = DEFAULT_IDLE_TIMEOUT_US + BOOKING_PERIOD_US;
+
 pub struct Tables {
     pub tracker: Tracker,
     /// The one that the tracker has.
     schedule: Arc<Schedule>,
-    /// It was frozen, and has had no delta since. Its next may make those that hold its connections needless by their
-    /// age, before its tracker has moved and closed them.
-    is_thawed: bool,
+    hash_key: [u8; 16],
+    /// The next delta must stand alone. Either the tracker is new, or it was frozen. The deltas that hold a frozen one's
+    /// connections may become needless by their age, before it has moved and closed them.
+    needs_whole_delta: bool,
+    /// As of the last step: see [`Output::is_near_pause`].
+    is_near_pause: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -72,8 +80,11 @@ pub struct Step {
     pub gaps: Vec<(TapId, Range<u64>)>,
     /// The end of all feeds, if this reaches it.
     pub end_us: Option<u64>,
-    /// Whether the shard is stopped, and has refused the packets of this time.
+    /// Whether the shard is stopped or paused, and has refused the packets of this time.
     pub is_refused: bool,
+    pub paused: Option<PausedShard>,
+    /// The end of the last step that was paused, which may be this one. Zero if none was.
+    pub paused_until_us: u64,
 }
 
 impl Step {
@@ -106,8 +117,11 @@ impl Tables {
             tracker.declare_state_lost(0..state.position_us);
         }
         tracker.stagger_deltas(state.shard.0);
-        let is_thawed = has_missed_time && !changes.is_empty();
-        Ok((Box::new(Tables { tracker, schedule, is_thawed }), envelope))
+        let needs_whole_delta = has_missed_time && !changes.is_empty();
+        Ok((
+            Box::new(Tables { tracker, schedule, hash_key, needs_whole_delta, is_near_pause: false }),
+            envelope,
+        ))
     }
 
     pub fn sizes(&self) -> Sizes {
@@ -117,6 +131,11 @@ impl Tables {
     /// Returns whether there is anything new to commit.
     pub fn change(&mut self, change: &Change, scratch: &mut Scratch, out: &mut Output) -> bool {
         let evicted_dormant = self.tracker.stats().evicted_dormant;
+        if let Change::Step { step, .. } = change {
+            self.is_near_pause = step.paused_until_us > 0
+                && step.start_us < self.schedule.deadline_us(step.paused_until_us) + COUNTED_WITHIN_US;
+        }
+        out.is_near_pause = self.is_near_pause;
         let has_changed = match change {
             Change::Step { step, budget_bytes, spans } => {
                 self.tracker.set_budget(*budget_bytes);
@@ -134,7 +153,25 @@ impl Tables {
         // Dormant connections leave no record that could be counted.
         let evicted = self.tracker.stats().evicted_dormant - evicted_dormant;
         out.counters.totals.evicted_dormant += evicted;
+        if let Change::Step { step: Step { paused: Some(paused), to_us, .. }, .. } = change {
+            self.forget_dormant(paused.shard, *to_us, out);
+        }
         has_changed || evicted > 0
+    }
+
+    /// Starts a paused shard afresh once its last connection has closed. All that were open have become dormant, and
+    /// would go on costing memory and copies for the whole resume window. Their later pieces are partial either way.
+    fn forget_dormant(&mut self, shard: u16, position_us: u64, out: &mut Output) {
+        let sizes = self.sizes();
+        if sizes.open_connections() == 0 && sizes.stats.dormant > 0 {
+            let no_deltas: &[&[u8]] = &[];
+            self.tracker = Tracker::restore(Schedule::clone(&self.schedule), self.hash_key, no_deltas)
+                .expect("no delta is damaged");
+            self.tracker.declare_state_lost(0..position_us);
+            self.tracker.stagger_deltas(shard);
+            self.tracker.advance(position_us, out);
+            self.needs_whole_delta = true;
+        }
     }
 
     fn step(&mut self, step: &Step, scratch: &mut Scratch, out: &mut Output) -> bool {
@@ -145,6 +182,9 @@ impl Tables {
         }
         if step.is_refused {
             self.tracker.declare_state_lost(from_us..to_us);
+        }
+        if let Some(shard) = step.paused {
+            out.note_pause(shard, from_us..to_us);
         }
         if !step.slices.is_empty() {
             out.counters.totals.packets += step.packets();
@@ -162,7 +202,7 @@ impl Tables {
 
     /// Gives the delta, and whether it needs no earlier one.
     pub fn take_delta(&mut self, envelope: &Envelope, extent: Extent) -> (Bytes, bool) {
-        let extent = if std::mem::take(&mut self.is_thawed) { Extent::Whole } else { extent };
+        let extent = if std::mem::take(&mut self.needs_whole_delta) { Extent::Whole } else { extent };
         let mut delta = envelope.encode();
         match extent {
             Extent::Nothing => {}

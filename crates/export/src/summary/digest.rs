@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{HealthSample, Key, LinkStats, Summary, Tables, Wanted, file};
+use super::{HealthSample, Key, LinkStats, Sample, Summary, Tables, Wanted, file};
 use crate::FormatError;
 use crate::layout::minute_of;
 
@@ -54,7 +54,8 @@ pub struct DigestBuilder {
 }
 
 impl DigestBuilder {
-    pub fn with_minute(mut self, minute: u64, summary: Summary) -> DigestBuilder {
+    pub fn with_minute(mut self, minute: u64, mut summary: Summary) -> DigestBuilder {
+        summary.tables.pauses.unseen = Sample::of_minute(minute, &summary).unseen;
         self.add_events(minute, &summary);
         self.add_sums(summary);
         self

@@ -9,7 +9,7 @@ use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
     Aggregate, Count, Established, FeedDrops, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names,
-    SCOPES, Scope, Segments, Summary, Table, Tables, Wanted,
+    Pauses, SCOPES, Scope, Segments, Summary, Table, Tables, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -49,6 +49,7 @@ struct LaterTables<'a> {
     missed_bytes: &'a [u8],
     /// A number stands in place of each key. It can have 100,000 rows, mostly of zeros, so it is compressed with zstd.
     systems: &'a [u8],
+    pauses: Option<Box<Pauses>>,
 }
 
 /// A row that version 4 stores as version 3 did, with more after it.
@@ -243,6 +244,7 @@ impl Summary {
         add_rows(&mut self.tables.health, contents.health, &ids)?;
         add_rows(&mut self.tables.missed_bytes, contents.later.missed_bytes, &ids)?;
         add_rows(&mut self.tables.drops, contents.later.drops, &ids)?;
+        contents.later.pauses.iter().for_each(|pauses| self.tables.pauses.merge(pauses));
         for (scope, (table, rows)) in
             self.tables.round_trips.iter_mut().zip(contents.later.round_trips).enumerate()
         {
@@ -316,6 +318,7 @@ pub(super) fn encode(
             round_trips: round_trips.each_ref().map(Vec::as_slice),
             victims: &tables.victims.encode().expect(PLAIN_DATA),
             systems: &encode_systems(&tables.systems),
+            pauses: (tables.pauses != Pauses::default()).then(|| tables.pauses.clone().into()),
         },
         version: VERSION,
     };

@@ -11,6 +11,7 @@ mod established;
 mod file;
 mod lasting;
 mod links;
+mod pauses;
 mod round_trips;
 mod rows;
 mod servers;
@@ -30,6 +31,8 @@ pub use drops::{Drops, FeedDrops};
 pub use established::Established;
 pub use file::{TapHealth, commit_file, covers, drops_file, health_file, summary_path};
 pub use links::{LinkStats, Segments, Stops};
+pub(crate) use pauses::PausedMinutes;
+pub use pauses::{PausedShard, PausedSpell, Pauses, Sample};
 pub use round_trips::{Histogram, RoundTrips};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
 pub use servers::{Measure, Server, Servers};
@@ -110,6 +113,7 @@ pub struct Tables {
     pub servers: Servers,
     /// By tap. It means something only within one minute.
     pub drops: Table<FeedDrops>,
+    pub pauses: Pauses,
 }
 
 impl Tables {
@@ -168,6 +172,7 @@ impl Summary {
         self.tables.absences.merge(&other.tables.absences, own);
         self.tables.drops.merge(&other.tables.drops, own);
         self.tables.servers.merge(&other.tables.servers);
+        self.tables.pauses.merge(&other.tables.pauses);
     }
 }
 

@@ -272,7 +272,7 @@ impl Minute {
 }
 
 #[inline(always)]
-fn add_both_directions(aggregate: &mut Aggregate, booking: &Booking, connections: i64) {
+pub(super) fn add_both_directions(aggregate: &mut Aggregate, booking: &Booking, connections: i64) {
     aggregate.add_connection(booking, connections);
     aggregate.add_direction(booking, 0);
     aggregate.add_direction(booking, 1);

@@ -140,7 +140,13 @@ mod tests {
             );
             let mut refused = Spans::default();
             refused.insert(58 * SECOND..63 * SECOND);
-            let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed_us: 70 * SECOND, refused };
+            let ack = ShardAck {
+                shard: ShardId(0),
+                assigned_version: 1,
+                committed_us: 70 * SECOND,
+                refused,
+                is_paused: false,
+            };
             buffer.handle_message(node, ToTap::ShardAcks(vec![ack]), SteadyTime::ZERO);
             let told =
                 std::iter::from_fn(|| buffer.poll_transmit(node, SteadyTime::ZERO)).flat_map(|message| {

@@ -45,6 +45,7 @@ mod tests {
                 assigned_version: 1,
                 committed_us: to_us,
                 refused: Spans::default(),
+                is_paused: false,
             });
             buffer.handle_message(0, ToTap::ShardAcks(acks.collect()), SteadyTime::ZERO);
         }

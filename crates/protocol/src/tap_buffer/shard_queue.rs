@@ -33,6 +33,8 @@ pub(super) struct ShardQueue {
     sent_earlier_us: u64,
     pub committed_us: u64,
     refused: Spans,
+    /// As its owner last said.
+    is_paused: bool,
 }
 
 pub(super) fn cost_bytes(slice: &Slice) -> u64 {
@@ -50,7 +52,7 @@ impl ShardQueue {
 
     /// Returns whether the shard now goes to `node`, which must be sent every slice that has no ack.
     pub fn handle_ack(&mut self, node: usize, ack: ShardAck) -> bool {
-        let ShardAck { assigned_version, committed_us, refused, .. } = ack;
+        let ShardAck { assigned_version, committed_us, refused, is_paused, .. } = ack;
         // An ack reports only what is committed, so it holds even if it comes from a former owner.
         if committed_us >= self.committed_us {
             (self.committed_us, self.refused) = (committed_us, refused);
@@ -65,6 +67,9 @@ impl ShardQueue {
             }
             (self.route, self.last_route) = (Some(node), Some(node));
             (self.assigned_version, self.sent_us) = (assigned_version, 0);
+        }
+        if self.route == Some(node) {
+            self.is_paused = is_paused;
         }
         self.sent_us = self.sent_us.max(committed_us);
         starts_over
@@ -103,6 +108,10 @@ impl ShardQueue {
     pub fn pop_overlap(&mut self, span_us: &Range<u64>) -> Option<Ack> {
         let index = self.index_from(span_us.start);
         self.held.get(index).filter(|(step_start_us, _)| span_us.contains(step_start_us))?;
+        if self.is_paused {
+            // The successor takes what the shard has passed for delivered, so only this agent can spool it.
+            return self.remove(index, AckStatus::Refused).map(|ack| Ack { is_doubtful: true, ..ack });
+        }
         self.remove(index, AckStatus::Overlap)
     }
 
@@ -132,7 +141,7 @@ impl ShardQueue {
     pub fn next_cost_bytes(&self) -> u64 {
         let next =
             self.held.get(self.index_from(self.sent_us)).filter(|(start_us, _)| *start_us == self.sent_us);
-        next.map_or(QUIET_PART_BYTES, |(_, slice)| cost_bytes(slice))
+        next.filter(|_| !self.is_paused).map_or(QUIET_PART_BYTES, |(_, slice)| cost_bytes(slice))
     }
 
     /// Sends the step at `sent_us`, and the quiet time that follows it.
@@ -140,6 +149,8 @@ impl ShardQueue {
         let mut unsent = self.held.range(self.index_from(self.sent_us)..).peekable();
         let slice =
             unsent.next_if(|(step_start_us, _)| *step_start_us == self.sent_us).map(|(_, slice)| slice);
+        // It stays held until the refusal is committed, like any other slice.
+        let slice = slice.filter(|_| !self.is_paused);
         let to_us = unsent.next().map_or(captured_us, |&(step_start_us, _)| step_start_us);
         let mut gaps = self.gaps.clipped(self.sent_us..to_us);
         // The shard has gone back to before an ack, and those slices are gone.
@@ -151,6 +162,7 @@ impl ShardQueue {
                 missed: gaps,
                 unread: self.unread.clipped(self.sent_us + u64::from(slice.is_some())..to_us),
                 tunnels: self.tunnels.clipped(self.sent_us..to_us),
+                is_withheld: self.is_paused,
             },
             slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),
             packets: slice.map_or(0, |slice| slice.packets),

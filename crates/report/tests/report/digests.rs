@@ -2,7 +2,7 @@
 
 use clap::ValueEnum;
 use crosstap_export::layout::{MINUTE_US, abandoned_path, minute_of};
-use crosstap_export::summary::{Drops, drops_file};
+use crosstap_export::summary::{Drops, PausedShard, drops_file};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
 use crosstap_report::{Kind, Table, report};
@@ -16,7 +16,7 @@ use crate::fixture::{Fixture, options};
 const START_US: u64 = 1_800_000_000 * SECOND;
 
 /// Traffic from 08:00 to 08:35 and from 12:00 to 12:05. Tap 2 is missing from 08:08 to 08:13, and the link from tap 0 to
-/// tap 1 is dead from 08:17 to 08:23.
+/// tap 1 is dead from 08:17 to 08:23. A shard is paused from 08:15 to 08:28.
 async fn morning() -> Fixture {
     let fixture = Fixture::empty();
     for (minute, records) in (0..35).chain(240..245).zip(fixture.records.chunks(100)) {
@@ -35,6 +35,9 @@ async fn morning() -> Fixture {
         }
         if (8..13).contains(&minute) {
             exporter.note_gap(2, time_us..time_us + MINUTE_US);
+        }
+        if (15..28).contains(&minute) {
+            exporter.note_pause(PausedShard { shard: 3, of: 4 }, time_us..time_us + MINUTE_US);
         }
         let tap = [TapHealth {
             tap: "dc3-tap01".into(),

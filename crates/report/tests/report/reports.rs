@@ -161,8 +161,9 @@ fn preamble(fixture: &Fixture) -> String {
 const MISSING_COLUMNS: usize = 4;
 
 /// So have these.
-fn is_percentile_or_mirror_loss(column: &str) -> bool {
-    column.contains("rtt_p") || ["two_clocks_pct", "missed_bytes", "missed_pct"].contains(&column)
+fn has_own_tests(column: &str) -> bool {
+    column.contains("rtt_p")
+        || ["two_clocks_pct", "missed_bytes", "missed_pct", "sampled_pct"].contains(&column)
 }
 
 /// Compares the columns that `expected` has, and ignores the order of rows.
@@ -170,7 +171,7 @@ fn assert_same(question: &str, actual: Vec<Value>, expected: &[Value], unchecked
     assert!(!expected.is_empty(), "{question}");
     let columns: Vec<&String> = expected[0].as_object().unwrap().keys().collect();
     assert_eq!(
-        actual[0].as_object().unwrap().keys().filter(|name| !is_percentile_or_mirror_loss(name)).count(),
+        actual[0].as_object().unwrap().keys().filter(|name| !has_own_tests(name)).count(),
         columns.len() + unchecked + MISSING_COLUMNS,
         "{question}"
     );

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use crosstap_timing::{LINK_TIMEOUT_US, SECOND, SteadyTime};
 
 use super::ClusterSize;
+use super::copies_first::CopiesFirst;
 use super::stutter::Stutter;
 use crate::node::LinkId;
 
@@ -45,11 +46,11 @@ struct Flight {
 }
 
 impl Inflow {
-    pub fn is_full(&self, ClusterSize { taps, nodes, step_us }: ClusterSize) -> bool {
+    pub fn is_full(&self, ClusterSize { taps, nodes, step_us }: ClusterSize, copies: &CopiesFirst) -> bool {
         let for_copies = nodes + EXTRA_COPY_STREAMS;
         let for_tap_links = self.stutter.senders((TURNS_PER_TAP * taps).div_ceil(nodes.max(1)));
         let for_distance = (IDLE_ONE_IN * self.round_trip_us * taps).div_ceil(step_us);
-        self.turns.len() as u64 >= for_copies.max(for_tap_links).max(for_distance)
+        self.turns.len() as u64 >= copies.senders(for_copies.max(for_tap_links).max(for_distance))
     }
 
     pub fn begin(&mut self, link: LinkId, bytes: u64, now: SteadyTime) {

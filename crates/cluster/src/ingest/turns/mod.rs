@@ -2,6 +2,7 @@
 //!
 //! `journal/turns.md` has the reasons and the measurements.
 
+mod copies_first;
 mod inflow;
 mod room;
 mod stutter;
@@ -11,6 +12,7 @@ mod tests;
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
+use copies_first::CopiesFirst;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{Data, ToTap};
 use crosstap_protocol::turn::{Ask, Place, Turn};
@@ -35,6 +37,7 @@ pub(super) struct Turns {
     queue: BTreeSet<(Place, Rank, LinkId)>,
     room: Room,
     inflow: Inflow,
+    copies: CopiesFirst,
 }
 
 #[derive(Clone, Copy)]
@@ -88,6 +91,7 @@ impl Turns {
             queue: BTreeSet::new(),
             room: Room::new(tuning, size.taps, size.step_us),
             inflow: Inflow::default(),
+            copies: CopiesFirst::default(),
         }
     }
 
@@ -191,10 +195,14 @@ impl Turns {
         self.inflow.end(id, turn.left_bytes(), link.round_trip_us, now);
     }
 
+    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: u64, now: SteadyTime) {
+        self.copies.handle_arriving(from, for_us, now);
+    }
+
     /// The next turn to give.
     pub fn poll(&mut self, now: SteadyTime) -> Option<(LinkId, ToTap)> {
         let next = self.next_in_line();
-        let is_link_full = next.is_some() && self.inflow.is_full(self.size);
+        let is_link_full = next.is_some() && self.inflow.is_full(self.size, &self.copies);
         self.inflow.set_busy(is_link_full, now);
         let (id, bytes, since) = next.filter(|_| !is_link_full)?;
         let (link, turn) = (self.links.get_mut(&id)?, Turn::new(bytes));
@@ -209,7 +217,9 @@ impl Turns {
     /// that their link has delivered the request.
     pub fn tick(&mut self, now: SteadyTime, mut send: impl FnMut(LinkId, ToTap)) {
         self.inflow.set_slow_turns_aside(now);
-        let standing_bytes = self.room.has_room_for_standing_turns().then(|| self.room.standing_bytes());
+        self.copies.tick(now);
+        let may_stand = self.room.has_room_for_standing_turns() && !self.copies.is_in_force();
+        let standing_bytes = may_stand.then(|| self.room.standing_bytes());
         for (&id, link) in &mut self.links {
             if let Some(more) = standing_bytes.and_then(|bytes| link.standing.renewal(bytes)) {
                 link.standing.extend(more);

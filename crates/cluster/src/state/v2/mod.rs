@@ -107,6 +107,7 @@ impl ClusterState {
             stopped: self.stopped.clone(),
             abandoned_minutes: Default::default(),
             sink: Arc::default(),
+            pause: Default::default(),
         }
     }
 }

@@ -88,7 +88,13 @@ fn push(buffer: &mut TapBuffer, second: u64) {
 
 fn ack(assigned_version: u64, committed_s: u64, refused: Spans) -> ToTap {
     let committed_us = committed_s * SECOND;
-    ToTap::ShardAcks(vec![ShardAck { shard: ShardId(0), assigned_version, committed_us, refused }])
+    ToTap::ShardAcks(vec![ShardAck {
+        shard: ShardId(0),
+        assigned_version,
+        committed_us,
+        refused,
+        is_paused: false,
+    }])
 }
 
 /// What it sends if the node gives it every turn that it asks for.
@@ -151,6 +157,28 @@ fn provisional_batches_reach_no_node_and_can_be_taken_back() {
         data_parts(&messages).iter().map(|part| (part.covers_us / SECOND, part.packets)).collect();
     assert_eq!(parts, [(5, 0), (1, 1)]);
     assert_eq!((buffer.counters().dropped, buffer.counters().pending), (1, 1));
+}
+
+#[test]
+fn a_live_tap_withholds_a_paused_shards_slices_and_keeps_them_for_the_spool() {
+    let paused = ShardAck {
+        shard: ShardId(0),
+        assigned_version: 1,
+        committed_us: 0,
+        refused: Spans::default(),
+        is_paused: true,
+    };
+    for (live, packets, status) in [(true, 0, AckStatus::Refused), (false, 1, AckStatus::Overlap)] {
+        let buffer = &mut tap(live);
+        push(buffer, 0);
+        connect(buffer, 0);
+        buffer.hear(0, ToTap::ShardAcks(vec![paused.clone()]));
+        let messages = sent(buffer, 0);
+        let part = data_parts(&messages)[0];
+        assert_eq!((part.gaps.is_withheld, part.packets, buffer.counters().pending), (live, packets, 1));
+        buffer.leave_to_other_agent(0);
+        assert_eq!(buffer.poll_ack().unwrap().status, status);
+    }
 }
 
 #[test]
@@ -300,6 +328,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
         assigned_version: 1,
         committed_us: 2 * SECOND,
         refused: Spans::default(),
+        is_paused: false,
     };
     buffer.hear(0, ToTap::ShardAcks(vec![ack]));
     push(&mut buffer, 2, 24);

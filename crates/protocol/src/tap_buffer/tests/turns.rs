@@ -22,8 +22,13 @@ fn push_step(buffer: &mut TapBuffer, shards: impl Iterator<Item = u16>, slice_ki
 }
 
 fn assignment(shards: impl Iterator<Item = u16>, committed_us: u64) -> ToTap {
-    let ack =
-        |id| ShardAck { shard: ShardId(id), assigned_version: 1, committed_us, refused: Spans::default() };
+    let ack = |id| ShardAck {
+        shard: ShardId(id),
+        assigned_version: 1,
+        committed_us,
+        refused: Spans::default(),
+        is_paused: false,
+    };
     ToTap::ShardAcks(shards.map(ack).collect())
 }
 

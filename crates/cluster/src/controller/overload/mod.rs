@@ -1,0 +1,198 @@
+//! Decides how many shards to pause, so that the others stay whole and on time under lasting overload.
+//!
+//! It goes by the outcome: the committed position moves, but steadily more slowly than time does. So it need not know
+//! whether processors or links are short. A fault looks different, since the position stands and then catches up.
+//! `journal/overload.md` has the reasons and the measurements.
+
+mod feeds;
+mod pace;
+#[cfg(test)]
+mod tests;
+
+use crosstap_protocol::messages::Report;
+use crosstap_timing::{SECOND, SteadyTime};
+pub(crate) use feeds::Feeds;
+use pace::{Advance, Pace};
+
+use super::capacity::busy_percent;
+use crate::state::ClusterState;
+
+/// Overload is lasting once ground is lost in each of so many parts of this time. The SYN burst that the cluster is
+/// built for loads it for 60 s and an idle timeout.
+const LASTING_US: u64 = 120 * SECOND;
+const LASTING_PARTS: u64 = 6;
+/// A buffer is going to overflow if it is this full, and the rest will be gone within this time. To wait longer would
+/// leave the remaining shards a backlog that takes them over twice as long to work off as it took to grow.
+const THREATENED_PERCENT: u8 = 50;
+const THREATENED_WITHIN_US: u64 = 240 * SECOND;
+/// A buffer that drops slices is at least this full, also just after an acknowledgement.
+const OVERFLOWING_PERCENT: u8 = 90;
+/// The remaining shards get this part of what the nodes can carry. The rest is for catching up.
+const AIMED_LOAD: f64 = 0.75;
+/// They may get up to this part, if that keeps a majority of the connections whole.
+const HIGHEST_LOAD: f64 = 0.86;
+const MAJORITY: f64 = 0.51;
+/// With a lower speed than this, they would be late for an hour.
+const CATCHING_UP_SPEED: f64 = 1.03;
+/// One shard in this many always runs.
+const LEAST_ONE_IN: u16 = 16;
+
+/// With no more backlog than this at a commit, records are on time and there is room for a failover.
+const PUNCTUAL_US: u64 = 4 * SECOND;
+/// With more than this they are late, or nearly so.
+const LATE_US: u64 = 8 * SECOND;
+/// Shards return once commits have been punctual for this long, and have slipped by less than that.
+const CALM_US: u64 = 30 * SECOND;
+const CALM_SLIP_US: u64 = SECOND / 2;
+/// A return adds one shard for so many that run. Three careful returns use up the room for catching up. If they hold,
+/// the load has fallen, and further ones are bold.
+const CAREFUL_ONE_FOR: u16 = 8;
+const CAREFUL_RETURNS: u32 = 3;
+const BOLD_ONE_FOR: u16 = 4;
+/// A return has failed if commits slip by this much soon after it, and are still slipping in both halves of this time.
+const FAILED_SLIP_US: u64 = 3 * SECOND / 2;
+const FAILING_US: u64 = 12 * SECOND;
+/// A shorter slip may come of one large batch.
+const SLIPPED_FOR_US: u64 = 4 * SECOND;
+
+#[derive(Default)]
+pub struct Overload {
+    /// As of the last review.
+    paused: u16,
+    position_us: u64,
+    epochs: u64,
+    /// Since the last change of `paused`, and the last time that something other than load held the shards up.
+    pace: Pace,
+    /// How many were paused before the returns that have followed one another since.
+    paused_before_returns: u16,
+    returns: u32,
+    /// The last return is on trial until then.
+    trial_until: SteadyTime,
+    /// No return is tried before this, because the last one failed.
+    next_return: SteadyTime,
+    /// Until then, commits may slip because a node has come or gone.
+    failover_until: SteadyTime,
+}
+
+impl Overload {
+    /// How many shards should be paused.
+    pub fn review(
+        &mut self,
+        cluster: &ClusterState,
+        feeds: Option<Feeds>,
+        reports: &[&Report],
+        now: SteadyTime,
+    ) -> u16 {
+        if !cluster.has_live_tap() {
+            *self = Overload::default();
+            return 0;
+        }
+        self.follow(cluster, now);
+        let [trailing_us, mean_us] = positions_us(cluster);
+        let position_us = trailing_us.max(self.position_us);
+        let has_moved = std::mem::replace(&mut self.position_us, position_us) < position_us;
+        let backlog_us = feeds.map_or(0, |feeds| feeds.captured_us.saturating_sub(position_us));
+        let waits_for_one = |feeds: &Feeds| feeds.straggles_us > PUNCTUAL_US.max(backlog_us / 2);
+        let awaits_sink = reports.iter().any(|report| report.awaits_sink);
+        let Some(feeds) = feeds.filter(|feeds| !awaits_sink && !waits_for_one(feeds)) else {
+            self.pace = Pace::default();
+            return self.paused;
+        };
+        if has_moved {
+            self.pace.add(Advance { at: now, position_us, mean_us, backlog_us });
+        }
+        let all = cluster.layout.shards;
+        if let Some(speed) = self.speed_of_failed_return(now) {
+            self.paused_for(speed, all).min(self.paused_before_returns)
+        } else if let Some(speed) = self.speed_under_overload(feeds, backlog_us) {
+            self.paused_for(speed, all)
+        } else {
+            self.paused - self.returning(all, reports, now)
+        }
+    }
+
+    /// Notes what any leader has changed.
+    fn follow(&mut self, cluster: &ClusterState, now: SteadyTime) {
+        let epochs = cluster.members.iter().map(|member| member.epoch).sum();
+        if std::mem::replace(&mut self.epochs, epochs) != epochs {
+            self.failover_until = now + FAILING_US;
+        }
+        let before = std::mem::replace(&mut self.paused, cluster.pause.shards);
+        if self.paused == before {
+            return;
+        }
+        self.pace = Pace::default();
+        if self.paused < before {
+            (self.returns, self.trial_until) = (self.returns + 1, now + LASTING_US);
+            return;
+        }
+        if now < std::mem::take(&mut self.trial_until) {
+            self.next_return = now + LASTING_US;
+        }
+        (self.returns, self.paused_before_returns) = (0, self.paused);
+    }
+
+    /// The shards that have just returned have no whole records yet. So it costs little to pause them again, and that
+    /// is done before the others are late.
+    fn speed_of_failed_return(&self, now: SteadyTime) -> Option<f64> {
+        let is_on_trial = (self.failover_until..self.trial_until).contains(&now);
+        let best = self.pace.speeds(FAILING_US, 2, Advance::gain_of_slowest_us)?.pop()?;
+        (is_on_trial && best < 1.0 && self.pace.slip_us(SLIPPED_FOR_US) >= FAILED_SLIP_US).then_some(best)
+    }
+
+    fn speed_under_overload(&self, feeds: Feeds, backlog_us: u64) -> Option<f64> {
+        let speeds = self.pace.speeds(LASTING_US, LASTING_PARTS, Advance::gain_of_cluster_us)?;
+        // The median, since a failover may have slowed one part further.
+        let (usual, best) = (speeds[speeds.len() / 2], speeds[speeds.len() - 1]);
+        let loses_steadily = usual < 1.0 && 1.0 - best >= (1.0 - usual) / 2.0 && backlog_us > LATE_US;
+        let stays_late =
+            usual < CATCHING_UP_SPEED && self.pace.backlogs_us(LASTING_US)?.all(|us| us > LATE_US);
+        let is_needed = if self.paused > 0 {
+            loses_steadily || stays_late
+        } else {
+            // A full buffer drops as much as the nodes cannot take, so the backlog ceases to grow.
+            (loses_steadily && is_going_to_overflow(feeds.fullest_percent, backlog_us, usual))
+                || (stays_late && feeds.fullest_percent >= OVERFLOWING_PERCENT)
+        };
+        is_needed.then_some(usual)
+    }
+
+    /// How many of `all` shards to pause, if those that run now go at `speed`.
+    fn paused_for(&self, speed: f64, all: u16) -> u16 {
+        let running = all - self.paused;
+        let (carried, majority) = (f64::from(running) * speed, (f64::from(all) * MAJORITY).ceil());
+        let least = if majority <= carried * HIGHEST_LOAD { majority } else { 0.0 };
+        let fitting = (carried * AIMED_LOAD).round().max(least) as u16;
+        all - fitting.min(running - 1).max(all.div_ceil(LEAST_ONE_IN))
+    }
+
+    /// How many shards may return. A link's spare room shows only when it is used, so a return is a trial.
+    fn returning(&self, all: u16, reports: &[&Report], now: SteadyTime) -> u16 {
+        let running = all - self.paused;
+        let one_for = if self.returns < CAREFUL_RETURNS { CAREFUL_ONE_FOR } else { BOLD_ONE_FOR };
+        let more = (running / one_for).max(1).min(self.paused);
+        let typical_percent = crate::median(reports.iter().copied().filter_map(busy_percent)).unwrap_or(0);
+        let may_fit = typical_percent * u64::from(running + more) < 100 * u64::from(running);
+        let is_punctual =
+            self.pace.backlogs_us(CALM_US).is_some_and(|mut all| all.all(|us| us <= PUNCTUAL_US));
+        let is_calm = is_punctual && self.pace.slip_us(SLIPPED_FOR_US) < CALM_SLIP_US;
+        if is_calm && may_fit && now >= self.next_return { more } else { 0 }
+    }
+}
+
+/// Where the slowest node's shards are, and the mean position. Both leave out the last few shards. Those may be stuck, or
+/// too busy for any thread, and would gain nothing by a pause.
+fn positions_us(cluster: &ClusterState) -> [u64; 2] {
+    let running = &cluster.shards[..cluster.unpaused_shards().into()];
+    let mut positions_us = Vec::from_iter(running.iter().map(|shard| shard.position_us));
+    let half_a_node = positions_us.len() / (2 * cluster.nodes().count().max(1));
+    let (_, &mut trailing_us, ahead_us) = positions_us.select_nth_unstable(half_a_node);
+    let count = ahead_us.len() as u64 + 1;
+    [trailing_us, trailing_us + ahead_us.iter().map(|us| (us - trailing_us) / count).sum::<u64>()]
+}
+
+/// Whether a buffer that `backlog_us` fills so far is going to overflow, if the shards go on at `speed`.
+fn is_going_to_overflow(full_percent: u8, backlog_us: u64, speed: f64) -> bool {
+    let later_us = backlog_us as f64 + (1.0 - speed) * THREATENED_WITHIN_US as f64;
+    full_percent >= THREATENED_PERCENT && f64::from(full_percent) * later_us >= 100.0 * backlog_us as f64
+}

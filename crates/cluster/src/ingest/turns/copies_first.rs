@@ -1,0 +1,95 @@
+//! Makes room on a full link for the copies of other nodes' commits.
+//!
+//! While taps have a backlog, they fill the link, and the copies get only their streams' share. If that is less than the
+//! analysis produces, copies queue up, time out and are sent again, and in the end nothing is committed. So fewer taps may
+//! send while a peer's copies arrive without a break.
+
+use std::collections::BTreeMap;
+
+use crosstap_protocol::ids::NodeId;
+use crosstap_timing::{COPY_NOTICE_US, DEFAULT_COMMIT_INTERVAL_US, SECOND, SteadyTime};
+
+/// Copies are queueing up if they keep arriving for longer than the time between two commits.
+const QUEUEING_US: u64 = DEFAULT_COMMIT_INTERVAL_US;
+/// A longer time between two notices is a break. One is left out where a copy ends and the next begins.
+const BREAK_US: u64 = 5 * COPY_NOTICE_US / 2;
+/// The number of senders is halved this often while copies queue up, and doubled that often while they do not.
+const HALVING_US: u64 = SECOND / 2;
+const DOUBLING_US: u64 = 8 * SECOND;
+const MOST_HALVINGS: u32 = 3;
+/// One sends while the other's turn is on its way.
+const LEAST_SENDERS: u64 = 2;
+
+#[derive(Default)]
+pub(super) struct CopiesFirst {
+    /// For each peer, the first and the last notice since a break.
+    arriving: BTreeMap<NodeId, (SteadyTime, SteadyTime)>,
+    halvings: u32,
+    changed_at: SteadyTime,
+}
+
+impl CopiesFirst {
+    /// The present copy has been arriving `for_us`. A starved one trickles in so slowly that most notices are left out.
+    pub fn handle_arriving(&mut self, from: NodeId, for_us: u64, now: SteadyTime) {
+        let (first, last) = self.arriving.entry(from).or_insert((now, now));
+        if now - std::mem::replace(last, now) > BREAK_US.max(for_us) {
+            *first = now;
+        }
+        if now - *first >= QUEUEING_US && now - self.changed_at >= HALVING_US {
+            (self.halvings, self.changed_at) = (MOST_HALVINGS.min(self.halvings + 1), now);
+        }
+    }
+
+    pub fn tick(&mut self, now: SteadyTime) {
+        if self.halvings > 0 && now - self.changed_at >= DOUBLING_US {
+            (self.halvings, self.changed_at) = (self.halvings - 1, now);
+        }
+    }
+
+    pub fn is_in_force(&self) -> bool {
+        self.halvings > 0
+    }
+
+    /// How many taps may send at once, in place of the `usual` number.
+    pub fn senders(&self, usual: u64) -> u64 {
+        (usual >> self.halvings).max(LEAST_SENDERS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Of 24 senders, how many are left after each of these seconds. `arriving` names the peer whose copy is on its way.
+    fn senders<const N: usize>(seconds: [u64; N], arriving: impl Fn(u64) -> Option<u16>) -> [u64; N] {
+        seconds.map(|until_s| {
+            let mut copies = CopiesFirst::default();
+            for time_us in (0..=until_s * SECOND).step_by(COPY_NOTICE_US as usize) {
+                let now = SteadyTime::from_micros(time_us);
+                arriving(time_us / SECOND)
+                    .inspect(|&peer| copies.handle_arriving(NodeId(peer), COPY_NOTICE_US, now));
+                copies.tick(now);
+            }
+            copies.senders(24)
+        })
+    }
+
+    #[test]
+    fn taps_give_way_while_a_peers_copies_queue_up() {
+        assert_eq!(senders([1, 2, 9, 20, 40], |second| (second < 10).then_some(1)), [24, 12, 3, 6, 24]);
+    }
+
+    #[test]
+    fn taps_give_way_to_a_copy_that_only_trickles() {
+        let mut copies = CopiesFirst::default();
+        (1..=3).for_each(|second| {
+            copies.handle_arriving(NodeId(1), second * SECOND, SteadyTime::from_micros(second * SECOND))
+        });
+        assert!(copies.is_in_force());
+    }
+
+    #[test]
+    fn copies_that_keep_up_change_nothing_though_one_is_always_on_its_way() {
+        assert_eq!(senders([30], |second| Some(second as u16 % 2)), [24]);
+    }
+}

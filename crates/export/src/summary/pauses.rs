@@ -1,0 +1,163 @@
+//! When shards were paused for overload, and so what share of the traffic a summary rests on.
+//!
+//! The hash that picks a connection's shard is keyed, so the shards that ran are a fair sample of all connections.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use crosstap_record::Booking;
+use crosstap_timing::spans::Spans;
+use serde::{Deserialize, Serialize};
+
+use super::summariser::add_both_directions;
+use super::{Absence, Aggregate, Merge, Scope, Summary, TapHealth};
+use crate::layout::{MINUTE_US, minute_of};
+
+#[derive(Clone, Copy)]
+pub struct PausedShard {
+    pub shard: u16,
+    /// How many the cluster has.
+    pub of: u16,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pauses {
+    all_shards: u16,
+    spans_us: BTreeMap<u16, Spans>,
+    /// The traffic that is left out because a pause began or ended within it. No row has it.
+    pub cut: Aggregate,
+    /// In a digest, the sum of its minutes' [`Sample::unseen`].
+    pub(super) unseen: f64,
+}
+
+/// A time throughout which some shards were paused.
+#[derive(Debug, PartialEq)]
+pub struct PausedSpell {
+    pub span_us: Range<u64>,
+    /// Those that were at any time in it, in order.
+    pub shards: Vec<u16>,
+    pub all_shards: u16,
+}
+
+impl Pauses {
+    pub fn add(&mut self, PausedShard { shard, of }: PausedShard, span_us: Range<u64>) {
+        self.all_shards = self.all_shards.max(of);
+        self.spans_us.entry(shard).or_default().insert(span_us);
+    }
+
+    pub fn keep_only(&mut self, shard: u16) {
+        self.spans_us.retain(|&other, _| other == shard);
+    }
+
+    /// The spells that reach into `window_us`, in order.
+    pub fn spells(&self, window_us: Range<u64>) -> Vec<PausedSpell> {
+        let mut any = Spans::default();
+        self.spans_us().for_each(|span_us| any.insert(span_us));
+        let spell = |span_us: Range<u64>| {
+            let asked_us = span_us.start.max(window_us.start)..span_us.end.min(window_us.end);
+            let paused =
+                self.spans_us.iter().filter(|(_, own)| own.within(asked_us.clone()).next().is_some());
+            let shards = Vec::from_iter(paused.map(|(&shard, _)| shard));
+            (!shards.is_empty()).then_some(PausedSpell { span_us, shards, all_shards: self.all_shards })
+        };
+        any.within(0..u64::MAX).filter_map(spell).collect()
+    }
+
+    fn spans_us(&self) -> impl Iterator<Item = Range<u64>> {
+        self.spans_us.values().flat_map(|spans| spans.within(0..u64::MAX))
+    }
+}
+
+impl Merge for Pauses {
+    fn merge(&mut self, other: &Pauses) {
+        for (&shard, spans) in &other.spans_us {
+            let shard = PausedShard { shard, of: other.all_shards };
+            spans.within(0..u64::MAX).for_each(|span_us| self.add(shard, span_us));
+        }
+        self.cut.merge(&other.cut);
+        self.unseen += other.unseen;
+    }
+}
+
+/// The packets that summaries hold, and an estimate of those that their paused shards would have added. Overload comes
+/// at busy times, so minutes weigh by their traffic.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sample {
+    seen: f64,
+    pub(super) unseen: f64,
+}
+
+impl Sample {
+    pub fn of_minute(minute: u64, summary: &Summary) -> Sample {
+        let (pauses, seen) = (&summary.tables.pauses, packets(summary));
+        let cut = pauses.cut.left_out_traffic.sum("packets").unwrap_or(0) as f64;
+        let Some(paused_until_us) = pauses.spans_us().map(|span_us| span_us.end).max() else {
+            return Sample { seen, unseen: cut };
+        };
+        // The sink's latest minute is written only in part. The leader's samples show how far.
+        let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
+        let sampled_us = samples.map(|sample| sample.time_us).filter(|&us| us > paused_until_us).max();
+        let written_until_us =
+            sampled_us.map_or(paused_until_us, |us| us.saturating_add(TapHealth::INTERVAL_US));
+        let written_us = written_until_us.saturating_sub(minute * MINUTE_US).min(MINUTE_US);
+        let paused_us: f64 = pauses.spans_us().map(|span_us| (span_us.end - span_us.start) as f64).sum();
+        let running_us = (f64::from(pauses.all_shards) * written_us as f64 - paused_us).max(1.0);
+        // A minute that has no bookings yet still has a share.
+        let seen = seen.max(1.0);
+        Sample { seen, unseen: cut + (seen + cut) * paused_us / running_us }
+    }
+
+    pub fn of_digest(sums: &Summary) -> Sample {
+        Sample { seen: packets(sums), unseen: sums.tables.pauses.unseen }
+    }
+
+    pub fn is_whole(self) -> bool {
+        self.unseen == 0.0
+    }
+
+    pub fn percent(self) -> f64 {
+        if self.is_whole() { 100.0 } else { 100.0 * self.seen / (self.seen + self.unseen) }
+    }
+}
+
+impl Merge for Sample {
+    fn merge(&mut self, other: &Sample) {
+        (self.seen, self.unseen) = (self.seen + other.seen, self.unseen + other.unseen);
+    }
+}
+
+/// By the table of taps, which every reader has.
+fn packets(summary: &Summary) -> f64 {
+    let rows = summary.tables.aggregates(Scope::Tap).rows().iter();
+    let sums = rows.flat_map(|(_, row)| [&row.traffic, &row.left_out_traffic]);
+    sums.filter_map(|traffic| traffic.sum("packets")).map(|packets| packets as f64).sum()
+}
+
+/// The pauses that one worker has passed since the last cut, by minute.
+#[derive(Default)]
+pub struct PausedMinutes(BTreeMap<u64, Pauses>);
+
+impl PausedMinutes {
+    pub fn note(&mut self, shard: PausedShard, span_us: Range<u64>) {
+        // Only time without any packet passes so fast that this leaves some out.
+        let mut from_us = span_us.start.max(span_us.end.saturating_sub(Absence::LAST_MINUTES * MINUTE_US));
+        while from_us < span_us.end {
+            let to_us = span_us.end.min((minute_of(from_us) + 1) * MINUTE_US);
+            self.0.entry(minute_of(from_us)).or_default().add(shard, from_us..to_us);
+            from_us = to_us;
+        }
+    }
+
+    pub fn book_cut(&mut self, booking: &Booking) {
+        add_both_directions(&mut self.0.entry(minute_of(booking.time_us)).or_default().cut, booking, 1);
+    }
+
+    /// Takes a summary file for each minute.
+    pub fn cut(&mut self) -> impl Iterator<Item = (u64, Vec<u8>)> {
+        std::mem::take(&mut self.0).into_iter().map(|(minute, pauses)| {
+            let mut summary = Summary::default();
+            summary.tables.pauses = pauses;
+            (minute, summary.encode(&[]))
+        })
+    }
+}

@@ -1,0 +1,74 @@
+//! Says when shards were paused for overload, and what share of the traffic is left.
+
+use std::ops::Range;
+
+use crosstap_export::summary::{Merge, PausedSpell, Pauses, Sample};
+use crosstap_sink::{Expired, Sink, SinkError, Source, stretches};
+use futures::TryStreamExt;
+
+use crate::report::SMALLEST;
+use crate::text::Value;
+use crate::{TimeRange, load};
+
+pub(crate) const SAMPLED_COLUMN: &str = "sampled_pct";
+/// Of more spells, the earlier ones are told as one.
+const MOST_NOTES: usize = 10;
+const UNKNOWN: &str =
+    "Some summaries of this range have expired or are damaged, so a pause of shards would not show.";
+
+/// The sentences for a look-up of records in this time. They are of all shards, unless the wanted connection's
+/// `shard` is known.
+pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Result<Vec<String>, SinkError> {
+    let parts = load::each_part(sink, stretches(sink, time.minutes(), u64::MAX).await?, SMALLEST, SMALLEST);
+    let (mut parts, mut pauses) = (std::pin::pin!(parts), Pauses::default());
+    let expired = Expired::read(sink).await?;
+    let first_with_records = expired.before(Source::Records).unwrap_or(0).max(time.minutes().start);
+    let mut is_known = expired.before(Source::Summaries) <= Some(first_with_records);
+    while let Some(part) = parts.try_next().await? {
+        pauses.merge(&part.sums.tables.pauses);
+        is_known &= part.sums.problems.is_empty();
+    }
+    let window_us = time.from_us.unwrap_or(0)..time.to_us.unwrap_or(u64::MAX);
+    shard.inspect(|&shard| pauses.keep_only(shard));
+    let mut notes =
+        notes(&pauses, window_us, "Packets of a paused shard are in no record, and the taps spool them.");
+    notes.extend((!is_known).then(|| UNKNOWN.to_owned()));
+    Ok(notes)
+}
+
+pub(crate) fn report_notes(pauses: &Pauses, sample: Sample) -> Vec<String> {
+    let mut notes = notes(pauses, 0..u64::MAX, "The others are a fair sample.");
+    notes.extend((!sample.is_whole()).then(|| {
+        format!(
+            "Shards that ran had {}% of the range's traffic. Rates hold, and counts are of that share.",
+            percent(sample)
+        )
+    }));
+    notes
+}
+
+pub(crate) fn sampled_cell(sample: Sample) -> (&'static str, Value) {
+    (SAMPLED_COLUMN, Value::Decimal(percent(sample)))
+}
+
+/// To a tenth. It is 100 only if no shard was paused.
+fn percent(sample: Sample) -> f64 {
+    if sample.is_whole() { 100.0 } else { ((sample.percent() * 10.0).round() / 10.0).min(99.9) }
+}
+
+fn notes(pauses: &Pauses, window_us: Range<u64>, effect: &str) -> Vec<String> {
+    let spells = pauses.spells(window_us);
+    let (earlier, latest) = spells.split_at(spells.len().saturating_sub(MOST_NOTES));
+    let time = |time_us: u64| Value::Time(time_us as i64).for_table();
+    let of_earlier = earlier.first().map(|first| {
+        format!("Shards were also paused {} times from {} on.", earlier.len(), time(first.span_us.start))
+    });
+    let describe = |PausedSpell { span_us, shards, all_shards }: &PausedSpell| {
+        let which = match shards[..] {
+            [only] => format!("Shard {only} of {all_shards} was"),
+            _ => format!("Shards, up to {} of {all_shards}, were", shards.len()),
+        };
+        format!("{which} paused for overload from {} to {}. {effect}", time(span_us.start), time(span_us.end))
+    };
+    latest.iter().map(describe).chain(of_earlier).collect()
+}

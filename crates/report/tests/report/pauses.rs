@@ -1,0 +1,70 @@
+//! What reports, traffic metrics and look-ups say of paused shards.
+
+use crosstap_export::layout::MINUTE_US;
+use crosstap_export::summary::PausedShard;
+use crosstap_export::{Exporter, seal};
+use crosstap_report::text::Format;
+use crosstap_report::{Kind, latest_traffic, pause_notes, report};
+use crosstap_timing::SECOND;
+
+use crate::fixture::{Fixture, options};
+
+/// 2027-01-15 08:00.
+const START_US: u64 = 1_800_000_000 * SECOND;
+
+/// Of four shards, the last is paused from 08:02 until the sink ends at 08:05:36. The third is from 08:02:30 to 08:04.
+async fn paused() -> Fixture {
+    let fixture = Fixture::full().await;
+    let mut exporter = Exporter::new(fixture.labels.clone());
+    for (shard, from_s, until_s) in [(3, 120, 336), (2, 150, 240)] {
+        exporter.note_pause(
+            PausedShard { shard, of: 4 },
+            START_US + from_s * SECOND..START_US + until_s * SECOND,
+        );
+    }
+    fixture.publish(&seal("n9-0-1", vec![exporter.cut()])).await;
+    fixture
+}
+
+#[tokio::test]
+async fn a_report_keeps_its_rates_and_says_what_share_they_rest_on() {
+    let (whole, paused) = (Fixture::full().await, paused().await);
+    let by_minute = &options("--by minute --from 2027-01-15T08:00");
+    let rows = paused.report(Kind::Loss, by_minute).await;
+    let shares = Vec::from_iter(rows.iter().map(|row| row["sampled_pct"].as_f64().unwrap()));
+    assert_eq!(shares, [100.0, 100.0, 62.5, 50.0, 75.0, 75.0]);
+    for (row, unpaused) in rows.iter().zip(whole.report(Kind::Loss, by_minute).await) {
+        assert_eq!(row["retransmitted_pct"], unpaused["retransmitted_pct"]);
+    }
+
+    let query = &options("--by total --from 2027-01-15T08:03 --to 2027-01-15T08:04");
+    for (fixture, is_told) in [(&whole, false), (&paused, true)] {
+        let mut text = Vec::new();
+        report(&fixture.sink, Kind::Asymmetry, query)
+            .await
+            .unwrap()
+            .print(&mut text, Format::Table, None)
+            .unwrap();
+        let text = String::from_utf8(text).unwrap();
+        for words in ["sampled_pct", "up to 2 of 4", "had 50% of the range's traffic"] {
+            assert_eq!(text.contains(words), is_told, "{words}: {text}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_traffic_metrics_have_the_share_of_their_minute() {
+    let traffic = latest_traffic(&paused().await.sink, START_US + 60 * MINUTE_US).await.unwrap().unwrap();
+    assert_eq!((traffic.end_us, traffic.sampled_ratio), (START_US + 6 * MINUTE_US, 0.75));
+}
+
+#[tokio::test]
+async fn a_look_up_is_told_of_the_pauses_in_its_time_and_its_shard() {
+    let fixture = &paused().await;
+    let notes = async |time, shard| pause_notes(&fixture.sink, options(time), shard).await.unwrap().concat();
+    assert!(notes("", None).await.starts_with("Shards, up to 2 of 4, were paused"));
+    assert!(notes("--from 2027-01-15T08:04:10", None).await.starts_with("Shard 3 of 4 was paused"));
+    let own = notes("", Some(2)).await;
+    assert!(own.starts_with("Shard 2 of 4") && own.contains("08:02:30") && own.contains("08:04:00"), "{own}");
+    assert_eq!([notes("", Some(1)).await, notes("--to 2027-01-15T08:02", None).await], ["", ""]);
+}

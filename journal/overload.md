@@ -1,0 +1,48 @@
+# Overload: dropping the same shards, and pausing them
+
+## Problem
+A full buffer dropped from its fullest shard. Taps differ in that, so after an outage longer than the buffers, or under a fifth too much load, every shard had gaps and no record was whole.
+
+## The order of dropping
+Every tap now drops from the highest shard first. "Highest first" alone has a trap: one low shard that stands still for good fills the buffer, and then costs every healthy shard its packets.
+So the choice is among the shards that trail at least half as far as the last.
+
+## Pausing
+[The protocol](../docs/protocol.md#pausing-shards) has the rules. These choices were reasoned, and the alternatives not built:
+
+| choice | instead of | why |
+|---|---|---|
+| a flag in the acknowledgement, and parts without slices | the mode of stopped shards | entering that mode reloads all of a node's shards, and the slices would still cross the link. Separate state also cannot resume a panic |
+| the speed of commits | the nodes' busy shares | those leave out TLS and cuts, and a link counts as busy only while taps queue for turns |
+| ground lost in each sixth of 120 s | most nodes trail by 8 s and lose ground | a failover in the SYN burst does that |
+| a buffer half full, and full within 240 s | nearly full | see the arithmetic below |
+| one cut, to the measured share | a sixteenth at a time; or a deep cut and quick returns | every shard that returns has marked records for 298 s |
+| returns as trials | a prediction | a link's spare room shows only when it is used |
+| cut traffic is booked apart | as left out | a return picks up every open connection of its shards midway. At full load that is over a tenth of those that a minute counts, which makes rates null |
+
+**Settling takes long.** Under 1.5 times the load, with a share s running from time T on, the backlog is gone at T(1-s)/(1-1.5s). For s = 0.53 that is 2.3 T.
+A buffer of 130 s, the default at a full tap, is half full at T = 195 s. So records are late for 450 s at best. Waiting for two thirds would make it 600 s.
+The price of acting at a half is that an overload which ends between 195 and 390 s pauses shards although the buffers would just have held.
+
+## What real links showed
+`experiments/overload.py`: three nodes, 144 shards, 2 M packets/s, links narrowed by `tc tbf` from about 30 to 20 Mbit/s. One run each, on a busy machine.
+The speed is that of commits. These runs took the link's rate from the first minutes and without most headers, so the load was above 1.6.
+
+| build | 14 taps | 42 taps |
+|---|---|---|
+| first, with BBR | 25 to 35% of packets lost, an election every few seconds, speed under 0.1 | the same |
+| first, with Cubic | 1 to 2% lost, but speed 0.05 | speed 0.08 |
+| copies come first | 0.62; after the pause 1.1 | 0.45, with 12 changes of capacity in 110 s |
+| also slower ratings, and forgetting dormant connections | 0.60; then 1.1 | 0.59; then 0.9, and a needless second cut |
+
+- **A link that stays full starved the copies.** Nothing held the analysis back, so commits grew, their stores passed the time limit, and were sent again. Pausing could not begin, since
+  a standstill is not taken for overload. The simulator never showed it: its stores have no such limit. Now fewer taps send while a peer's copies arrive without a break.
+  To stop a node's own intake while its commits wait would not do, since the full link is its peer's.
+- **Capacity chased noise.** Above 100% there is no spare time, and so no dead band. Each move has slices sent again.
+- **A pause made every open connection dormant**, 18,000 a node beside 9,000 others, and they were copied again every idle timeout. What forgetting them gains by itself was not measured.
+- **Nodes that race ahead slow the others down**, by their copies. The slowest node lost ground while the records that came out showed a speed of 1.1. So the mean position counts too.
+
+## What the simulator showed
+- One large batch looked like a failed return, at a load of 0.3. A slip must now last 4 s.
+- With a few thousand packets a second, traffic swings by a fifth from minute to minute, and the settled share was 0.35 to 0.53. With 60,000 it was 0.54 and 0.56. The test therefore charges each step alike.
+- At that scale a commit's fixed parts take most of a link, so its test of narrow links checks exactness and the return, and no share.

@@ -1,0 +1,296 @@
+//! Lasting overload pauses shards, and nothing else does.
+
+use crosstap_cluster::state::ShardMode;
+use crosstap_export::{Labels, decode_records};
+use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_protocol::turn::SLICE_OVERHEAD_BYTES;
+use crosstap_timing::SECOND;
+
+use crate::check;
+use crate::host::Bug;
+use crate::reference::Reference;
+use crate::scenario::{Fault, Kind, Scenario};
+use crate::summaries::is_inherent;
+use crate::workload::Workload;
+use crate::world::World;
+
+const SHARDS: u16 = 48;
+const TAPS: usize = 6;
+const PPS: u64 = 1000;
+/// The tables are full by then, and the nodes' load has been measured.
+const STEADY_S: u64 = 40;
+
+#[derive(Clone, Copy)]
+enum Limit {
+    /// Every step of a shard takes as long. So little traffic swings by a fifth from minute to minute, and this load does not.
+    Processor,
+    /// A step takes as long as it has packets.
+    ProcessorByPackets,
+    Links,
+}
+
+/// The busiest tap's buffer holds `buffer_s` of its traffic.
+fn setup(duration_s: u64, buffer_s: u64, edit: impl FnOnce(&mut Scenario)) -> (Scenario, Workload) {
+    let mut scenario = Scenario {
+        sites: 3,
+        profile: format!(
+            "carrier,packets=60,data=100%,skew=0,taps={TAPS},established=1000,pps={PPS},duration={duration_s}s"
+        ),
+        // Records are late for a while, so each test checks the deadline itself.
+        storm: true,
+        ..Scenario::calm(0, 3, TAPS, SHARDS)
+    };
+    scenario.tuning.outbox_bytes = u64::MAX;
+    edit(&mut scenario);
+    let workload = Workload::new(&scenario);
+    let tap_bytes = workload.batches.iter().map(|batches| {
+        let slices = batches.iter().flat_map(|batch| &batch.slices);
+        slices.map(|slice| slice.bytes.len() as u64 + SLICE_OVERHEAD_BYTES).sum::<u64>()
+    });
+    scenario.live_buffer_bytes = tap_bytes.max().unwrap() * buffer_s / duration_s;
+    (scenario, workload)
+}
+
+struct Run<'a> {
+    world: World<'a>,
+    /// What one node receives at the usual load.
+    bytes_per_second: f64,
+}
+
+impl<'a> Run<'a> {
+    fn start((scenario, workload): &'a (Scenario, Workload)) -> Run<'a> {
+        const MEASURED_S: u64 = 10;
+        let mut run = Run { world: World::new(scenario, workload, false), bytes_per_second: 0.0 };
+        let [before, after] = [STEADY_S - MEASURED_S, STEADY_S].map(|second| {
+            run.until(second);
+            run.world.figures.tap_bytes + run.world.figures.stored_bytes
+        });
+        run.bytes_per_second = ((after - before) / MEASURED_S) as f64 / scenario.nodes as f64;
+        run
+    }
+
+    /// From now on, the usual traffic is `load` times what the nodes can take.
+    fn load(&mut self, limit: Limit, load: f64) {
+        let Workload { start_us, end_us, batches, .. } = self.world.workload;
+        let packets: u64 = batches.iter().flatten().map(|batch| batch.packets()).sum();
+        let us_per_packet = (end_us - start_us) as f64 / packets as f64;
+        let us_per_step = self.world.scenario.layout.step_us as f64 / f64::from(SHARDS);
+        let threads = self.world.scenario.nodes * self.world.scenario.tuning.workers;
+        for host in &mut self.world.hosts {
+            host.speed = Default::default();
+            match limit {
+                Limit::Processor => host.speed.us_per_step = load * threads as f64 * us_per_step,
+                Limit::ProcessorByPackets => host.speed.us_per_packet = load * threads as f64 * us_per_packet,
+                Limit::Links => host.inbound.bytes_per_second = Some((self.bytes_per_second / load) as u64),
+            }
+        }
+    }
+
+    fn until(&mut self, second: u64) {
+        self.world.run_until(second * SECOND).unwrap();
+    }
+
+    fn fault(&mut self, kind: Kind, seconds: u64) {
+        self.world.begin(Fault {
+            at_us: self.world.now_us,
+            for_us: seconds * SECOND,
+            kind,
+            node: None,
+            tap: 0,
+        });
+    }
+
+    fn paused(&self) -> u16 {
+        self.world.raft.cluster.pause.shards
+    }
+
+    fn backlog_s(&self) -> u64 {
+        (self.world.capture_time_us(self.world.now_us) - self.world.raft.cluster.lowest_position_us())
+            / SECOND
+    }
+
+    fn has_dropped(&self) -> bool {
+        self.world.agents.iter().flat_map(|agent| &agent.acks).any(|ack| ack.status == AckStatus::Dropped)
+    }
+
+    /// Lifts the limits, runs to the end and checks every promise.
+    fn finish(&mut self) {
+        for host in &mut self.world.hosts {
+            (host.speed, host.inbound.bytes_per_second) = Default::default();
+        }
+        self.world.run().unwrap();
+        check::promises(&mut self.world).unwrap();
+    }
+
+    /// Of all connections that ended in these seconds, the share that got a whole record within 30 s.
+    fn share_whole_and_punctual(&self, from_s: u64, until_s: u64) -> f64 {
+        let world = &self.world;
+        let span_us = world.capture_time_us(from_s * SECOND)..world.capture_time_us(until_s * SECOND);
+        let mut good = 0;
+        for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+            decode_records(bytes.clone(), &mut Labels::default(), |record| {
+                good += usize::from(
+                    span_us.contains(&record.last_seen_us)
+                        && record.partial_reasons.iter().all(is_inherent)
+                        && world.capture_time_us(*arrived_us) <= record.last_seen_us + 30 * SECOND,
+                );
+            })
+            .unwrap();
+        }
+        let all = Reference::new(world, world.schedule_of_timeouts()).records;
+        good as f64 / all.iter().filter(|record| span_us.contains(&record.last_seen_us)).count() as f64
+    }
+}
+
+/// Overloads the nodes by half until `until_s`. Shards must be paused before a buffer overflows, and return afterwards.
+fn overload(limit: Limit, until_s: u64, inspect: impl FnOnce(&Run)) {
+    let end_s = until_s + 280;
+    // As at full load, a node has memory for only a few steps' slices.
+    let setup = setup(end_s, 130, |scenario| scenario.tuning.usable_bytes = 2 << 20);
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.load(limit, 1.5);
+    run.until(until_s);
+    assert!((SHARDS / 3..SHARDS * 2 / 3).contains(&run.paused()), "{}", run.paused());
+    run.load(limit, 0.3);
+    run.until(end_s);
+    assert_eq!(run.paused(), 0, "all shards return");
+    run.finish();
+    assert!(!run.has_dropped());
+    inspect(run);
+}
+
+#[test]
+fn with_too_little_processor_half_of_all_connections_are_whole_and_punctual_after_eight_minutes() {
+    overload(Limit::Processor, STEADY_S + 600, |run| {
+        let share = run.share_whole_and_punctual(STEADY_S + 480, STEADY_S + 600);
+        assert!(share >= 0.5, "{share}");
+    });
+}
+
+/// At this scale a commit's fixed parts take most of a link, so no pause makes records punctual.
+#[test]
+fn too_narrow_links_pause_shards_too() {
+    overload(Limit::Links, STEADY_S + 240, |_| {});
+}
+
+#[test]
+fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_return() {
+    const LAST: ShardId = ShardId(SHARDS - 1);
+    let fault =
+        |kind, at_s: u64| Fault { at_us: at_s * SECOND, for_us: 3 * SECOND, kind, node: None, tap: 0 };
+    let setup = setup(420, 70, |scenario| {
+        scenario.faults = vec![
+            fault(Kind::Kill, 100),
+            fault(Kind::Kill, 180),
+            fault(Kind::TapRestart, 190),
+            fault(Kind::PowerCut, 200),
+        ]
+    });
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.world.bug = Some(Bug::InSlices { shard: LAST, from_us: run.world.capture_time_us(50 * SECOND) });
+    run.load(Limit::Processor, 1.5);
+    run.until(175);
+    assert!(run.paused() > 0, "a new leader goes on from what it has seen");
+    run.load(Limit::Processor, 0.3);
+    run.until(420);
+    assert_eq!((run.paused(), run.world.raft.cluster.mode(LAST)), (0, ShardMode::Stopped));
+    run.finish();
+}
+
+/// Plays `trouble`. It must fill more than half of the buffers, and any pause is a violation.
+fn pauses_nothing(buffer_s: u64, edit: impl FnOnce(&mut Scenario), trouble: impl FnOnce(&mut Run)) {
+    const SECONDS: u64 = 220;
+    let setup = setup(SECONDS, buffer_s, edit);
+    let run = &mut Run::start(&setup);
+    trouble(run);
+    let backlogs_s = (run.world.now_us / SECOND..SECONDS).map(|second| {
+        run.until(second);
+        run.backlog_s()
+    });
+    let most_s = backlogs_s.max().unwrap();
+    assert!(most_s > buffer_s / 2, "the backlog was only {most_s} s");
+    run.finish();
+}
+
+#[test]
+fn a_failover_pauses_nothing() {
+    pauses_nothing(
+        6,
+        |_| {},
+        |run| {
+            run.load(Limit::Processor, 0.6);
+            run.fault(Kind::Kill, 150)
+        },
+    );
+}
+
+#[test]
+fn the_syn_burst_pauses_nothing() {
+    let burst = format!(",burst={},burst-at=100s,burst-for=60s", 3 * PPS);
+    pauses_nothing(40, |scenario| scenario.profile += &burst, |run| run.load(Limit::ProcessorByPackets, 0.9));
+}
+
+#[test]
+fn a_site_cut_pauses_nothing_however_long_its_taps_are_waited_for() {
+    pauses_nothing(40, |_| {}, |run| run.fault(Kind::CutSite, 20));
+    pauses_nothing(
+        160,
+        |scenario| scenario.tuning.max_lag_us = 200 * SECOND,
+        |run| run.fault(Kind::CutSite, 140),
+    );
+}
+
+#[test]
+fn a_sink_outage_pauses_nothing() {
+    pauses_nothing(
+        160,
+        |scenario| scenario.tuning.outbox_bytes = 100_000,
+        |run| run.fault(Kind::SinkOutage, 150),
+    );
+}
+
+#[test]
+fn an_upgrade_pauses_nothing() {
+    pauses_nothing(
+        60,
+        |_| {},
+        |run| {
+            for tap in 0..TAPS {
+                run.world.start_agent_with(tap, true, run.world.scenario.live_buffer_bytes);
+                run.world.agents[TAPS + tap].is_of_other_release = true;
+            }
+            run.until(90);
+            run.fault(Kind::PowerCut, 32);
+            run.until(91);
+            run.world.agents.iter_mut().for_each(|agent| agent.is_of_other_release ^= true);
+            run.until(121);
+            (0..TAPS).for_each(|old| run.world.stop_agent(old));
+        },
+    );
+}
+
+#[test]
+fn one_tap_on_a_narrow_link_pauses_nothing() {
+    let narrow =
+        Fault { at_us: STEADY_S * SECOND, for_us: 170 * SECOND, kind: Kind::TapNarrow, node: None, tap: 0 };
+    pauses_nothing(
+        120,
+        |scenario| (scenario.tuning.max_lag_us, scenario.faults) = (200 * SECOND, vec![narrow]),
+        |_| {},
+    );
+}
+
+#[test]
+fn overload_pauses_nothing_while_it_can_wait_in_recordings_or_in_large_buffers() {
+    for live in [false, true] {
+        let setup = setup(220, 200, |scenario| scenario.live = live);
+        let run = &mut Run { world: World::new(&setup.0, &setup.1, false), bytes_per_second: 0.0 };
+        run.load(Limit::Processor, 1.5);
+        run.until(200);
+        assert!(run.backlog_s() > 50);
+        run.finish();
+    }
+}
