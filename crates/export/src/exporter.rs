@@ -72,6 +72,12 @@ impl Exporter {
         Exporter { batches: Batches::default(), writer }
     }
 
+    /// Until the next cut, lets the summaries' tables take this much. Among a hundred taps, a table without room for all
+    /// pairs has to encode and decode a row for nearly every booking.
+    pub fn allow_summaries(&mut self, bytes: usize) {
+        self.writer.summariser.room_bytes = bytes;
+    }
+
     /// `labels` must keep the earlier taps' names in their order.
     pub fn set_labels(&mut self, labels: Arc<Labels>) {
         self.batches.drain(&mut self.writer);

@@ -67,6 +67,12 @@ impl Output {
         self.exporter.memory_bytes().saturating_sub(EXPORTER_FIXED_BYTES)
     }
 
+    /// See [`Exporter::allow_summaries`].
+    pub fn with_summary_room(mut self, bytes: usize) -> Box<Output> {
+        self.exporter.allow_summaries(bytes);
+        self.into()
+    }
+
     pub fn encode(mut self) -> (Chunk, WorkCounters) {
         (self.exporter.cut(), self.counters)
     }

@@ -118,9 +118,12 @@ impl Workers {
     }
 
     fn track(&mut self, id: ShardId, change: Change) -> Work {
+        // A table can outgrow its room twofold, so together they take up to a quarter of the budget.
+        let room_bytes = self.output_budget_bytes / (8 * self.threads);
         let output = self.gathered_for(id).outputs.pop();
-        let output =
-            output.unwrap_or_else(|| Output::new(&self.labels, self.layout.step_us, &self.schedule).into());
+        let output = output.unwrap_or_else(|| {
+            Output::new(&self.labels, self.layout.step_us, &self.schedule).with_summary_room(room_bytes)
+        });
         Work::Track { loan: self.shard(id).lend(), change, output, labels: self.labels.clone() }
     }
 

@@ -195,11 +195,18 @@ impl<V: Merge> Table<V> {
     /// It is added if need be.
     #[inline]
     pub fn row(&mut self, key: Key) -> &mut V {
+        let at = self.position(key);
+        &mut self.rows[at].1
+    }
+
+    /// That of its [`row`](Self::row).
+    #[inline]
+    fn position(&mut self, key: Key) -> usize {
         let index = *self.indexes.entry(key).or_insert_with(|| {
             self.rows.push((key, V::default()));
             self.rows.len() as u32 - 1
         });
-        &mut self.rows[index as usize].1
+        index as usize
     }
 
     fn merge(&mut self, other: &Table<V>, own: impl Fn(NameId) -> NameId) {

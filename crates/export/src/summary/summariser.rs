@@ -11,7 +11,7 @@ use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, 
 use crate::labels::{Labels, NameIds};
 use crate::layout::minute_of;
 
-/// Tables larger than this are encoded, which makes them ten times smaller, and started afresh.
+/// Tables larger than this are encoded, which makes them ten times smaller, and started afresh. See [`Summariser::room_bytes`].
 const TABLE_BYTES: usize = 1_500_000;
 /// The same for the servers. It has room for two minutes' at their fullest.
 const SERVER_BYTES: usize = 2_000_000;
@@ -29,6 +29,8 @@ pub struct Summariser {
     encoded_bytes: usize,
     table_bytes: usize,
     bookings: u32,
+    /// It raises [`TABLE_BYTES`].
+    pub room_bytes: usize,
 }
 
 impl Summariser {
@@ -95,7 +97,7 @@ impl Summariser {
         let server_bytes: usize = self.lasting.values().map(Lasting::server_bytes).sum();
         if server_bytes > SERVER_BYTES || self.lasting_bytes() > LASTING_BYTES {
             self.encode_all(labels);
-        } else if self.table_bytes > TABLE_BYTES {
+        } else if self.table_bytes > TABLE_BYTES.max(self.room_bytes) {
             self.encode(labels);
         }
     }
@@ -191,7 +193,16 @@ impl Minute {
             [c2s, s2c] => {
                 let tap_name = |tap: TapId| labels.name_ids(tap).tap;
                 let name_at = |taps: &[TapId], index| taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
-                tables.row(Scope::Pair, (name_at(c2s, 0), name_at(s2c, 0))).prefetch();
+                // Their rows are seldom in the cache, so they are fetched while the other tables take the booking.
+                let (table, mut pairs) =
+                    (&mut tables.aggregates[Scope::Pair as usize], SmallVec::<[usize; 9]>::new());
+                for out in 0..c2s.len().max(1) {
+                    for back in 0..s2c.len().max(1) {
+                        let at = table.position((name_at(c2s, out), name_at(s2c, back)));
+                        table.rows[at].1.prefetch();
+                        pairs.push(at);
+                    }
+                }
                 add_to(tables.row(Scope::Total, (NO_NAME, NO_NAME)));
                 let site_name = |tap: TapId| labels.name_ids(tap).site;
                 let taps = || c2s.iter().chain(s2c).copied();
@@ -201,11 +212,9 @@ impl Minute {
                 } else {
                     add_places(&mut self.alone_in_site, booking, connections, NameId::from);
                 }
-                for out in 0..c2s.len().max(1) {
-                    for back in 0..s2c.len().max(1) {
-                        add_to(tables.row(Scope::Pair, (name_at(c2s, out), name_at(s2c, back))));
-                    }
-                }
+                pairs
+                    .into_iter()
+                    .for_each(|at| add_to(&mut tables.aggregates[Scope::Pair as usize].rows[at].1));
             }
         }
     }
