@@ -68,7 +68,7 @@ impl<I: Inspector> Part<'_, I> {
             match kind {
                 0 => {
                     if let Some((key, half_open)) = store.brief.at(place) {
-                        self.show(&Entry::of_brief(key, half_open));
+                        self.show(&self.state.early.brief_entry(key, half_open));
                     }
                 }
                 1 => self.show(tables.compact.get(Compact::FIRST_SLOT + place as u32)),

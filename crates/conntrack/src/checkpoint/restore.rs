@@ -17,7 +17,7 @@ use crate::marks::Marks;
 use crate::schedule::Schedule;
 use crate::schedule::timeline::Timeline;
 use crate::table::brief::BriefLog;
-use crate::table::entry::{Compact, Entry, Full};
+use crate::table::entry::{Compact, Full};
 use crate::table::{Store, in_table};
 use crate::track::state::TrackerState;
 use crate::track::tracker::Tracker;
@@ -263,7 +263,7 @@ impl<const N: usize> Store<N> {
                 let is_brief =
                     closes_unswept(half_open.first_seen_us(), half_open.last_seen_us(), &state.time);
                 if !(is_brief && self.brief.push(key, hash, *half_open, &state.hasher)) {
-                    self.insert(hash, Entry::of_brief(key, *half_open), &state.hasher);
+                    self.insert(hash, state.early.brief_entry(key, *half_open), &state.hasher);
                 }
             }
         }

@@ -42,12 +42,6 @@ impl<const N: usize> Entry<N, Compact> {
             None
         }
     }
-
-    /// A brief connection is alone on its key, and carries no mark.
-    #[inline(always)]
-    pub fn of_brief(key: &[u8; N], half_open: HalfOpen) -> Self {
-        Entry { key: *key, sibling_id: 0, reasons: EarlyReasons::default(), conn: Compact(half_open) }
-    }
 }
 
 /// Reasons for `partial` that are known before the record closes. They are among the first eight, so that an

@@ -1,7 +1,7 @@
 //! Keeps most handshakes without data out of the tables.
 //!
 //! A connection is *brief* if it is half open, alone on its key, carries no mark, has had all its packets within
-//! one step, and will close before it has to be booked. Nothing happens to it until it expires. So it is appended
+//! one step, and will close before it has to be booked. Nothing changes it until it expires. So it is appended
 //! to a log (`table::brief`), where it costs no removal, no change tracking and half the memory.
 //!
 //! Whatever else befalls it, such as another packet or an eviction, first *moves* it into the compact table. So a key
@@ -12,8 +12,6 @@ use crosstap_tcp::{HalfOpen, Sighting};
 
 use super::state::TrackerState;
 use crate::booking::lines::{closes_unswept, next_line_us};
-use crate::table::entry::Entry;
-use crate::table::hash::KeyHasher;
 use crate::table::{LookUp, SlotHint, Store};
 
 impl<const N: usize> Store<N> {
@@ -28,7 +26,7 @@ impl<const N: usize> Store<N> {
         state: &mut TrackerState,
     ) -> bool {
         if let Some(half_open) = self.brief.take(key, hash) {
-            slots.push(self.insert(hash, Entry::of_brief(key, half_open), &state.hasher));
+            slots.push(self.insert(hash, state.early.brief_entry(key, half_open), &state.hasher));
         } else if self.brief.has_moved_any {
             self.find(key, hash, |slot| slots.push(slot));
         }
@@ -107,6 +105,7 @@ impl<const N: usize> Store<N> {
     ) -> bool {
         let is_brief = closes_unswept(first.time_us, half_open.last_seen_us(), &state.time)
             && !state.early.has_exported(first.time_us)
+            && first.time_us >= state.early.brief_count().0
             && !state.dormant.concerns(key, hash, first)
             && !state.follows_eviction(hash, first, None);
         state.marks.note_exposure(first.time_us);
@@ -114,12 +113,13 @@ impl<const N: usize> Store<N> {
     }
 
     /// Moves those that began before `before_us` into the compact table.
-    pub fn move_brief(&mut self, before_us: u64, hasher: &KeyHasher) {
+    pub fn move_brief(&mut self, before_us: u64, state: &TrackerState) {
+        let hasher = &state.hasher;
         if self.brief.earliest_us() < before_us {
             let mut log = std::mem::take(&mut self.brief);
             log.has_moved_any = true;
             log.drain(before_us, HalfOpen::first_seen_us, |key, half_open| {
-                self.insert(hasher.hash(key), Entry::of_brief(key, half_open), hasher);
+                self.insert(hasher.hash(key), state.early.brief_entry(key, half_open), hasher);
             });
             self.brief = log;
             self.brief.shrink(hasher);

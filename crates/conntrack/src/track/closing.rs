@@ -93,7 +93,7 @@ impl<const N: usize> Store<N> {
                 HalfOpen::last_seen_us,
                 #[inline(always)]
                 |key, half_open| {
-                    let entry = Entry::of_brief(key, half_open);
+                    let entry = state.early.brief_entry(key, half_open);
                     if !state.export_if_plain(&entry, cause, out) {
                         state.close(&{ entry }, state.hasher.hash(key), cause, out);
                     }
@@ -165,6 +165,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
+    use crate::marks::early::EarlyExports;
     use crate::schedule::timeline::Timeline;
     use crate::table::hash::KeyHasher;
     use crate::table::paged::Table;
@@ -222,7 +223,7 @@ mod tests {
         };
         let half_open = handshake(rng, &rules);
         let (mut entry, now_us) = (
-            Entry::of_brief(&[10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1], half_open),
+            EarlyExports::default().brief_entry(&[10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1], half_open),
             half_open.last_seen_us() + 1,
         );
         let mut state =

@@ -1,7 +1,7 @@
 //! Exports and books the connections that can wait no longer for a tap. See [`crate::marks::early`].
 
 use crosstap_packet::TapId;
-use crosstap_record::{BareShape, Output, PartialReason, PartialReasons};
+use crosstap_record::{BareShape, Output, PartialReason, PartialReasons, PartialScope};
 
 use super::outlet::{Emit, Outlet};
 use super::state::TrackerState;
@@ -31,12 +31,19 @@ impl Tracker {
         let state = &mut self.state;
         let due = Due { records_before_us: due.records_before_us.min(state.time.horizon_us()), ..due };
         state.early.begin_export(taps, &state.time);
-        // The log has no room to say that a connection is counted.
-        self.v4.move_brief(due.bookings_before_us, &state.hasher);
-        self.v6.move_brief(due.bookings_before_us, &state.hasher);
+        let (counted_before_us, was_partial) = state.early.brief_count();
+        let counts_before_us = due.bookings_before_us.min(state.time.horizon_us()).max(counted_before_us);
+        let is_partial =
+            state.marks.has_outage(state.time.silent_before_us(counts_before_us)..state.time.horizon_us());
+        if is_partial != was_partial {
+            self.v4.move_brief(counted_before_us, state);
+            self.v6.move_brief(counted_before_us, state);
+        }
+        let usual = Counted::AsAttempt(is_partial.then_some(PartialScope::OtherTaps));
         let has_news = Outlet::with(out, |out| {
-            self.v4.export_due(due, state, out) | self.v6.export_due(due, state, out)
+            self.v4.export_due(due, usual, state, out) | self.v6.export_due(due, usual, state, out)
         });
+        state.early.count_brief(counts_before_us, is_partial);
         state.early.end_export(due.records_before_us);
         has_news
     }
@@ -54,18 +61,41 @@ impl Due {
 }
 
 impl<const N: usize> Store<N> {
-    fn export_due(&mut self, due: Due, state: &mut TrackerState, out: Emit) -> bool {
-        let mut has_news = false;
-        self.brief.visit(state.early.before_us()..due.records_before_us, |key, half_open| {
-            let entry = Entry::of_brief(key, half_open);
-            if let [true, _] = due.of(&entry, state) {
-                if state.export_narrow(&entry, [true, false], out).is_none() {
-                    state.export_early(&entry, out);
-                }
-                has_news = true;
+    fn export_due(&mut self, due: Due, usual: Counted, state: &mut TrackerState, out: Emit) -> bool {
+        // The log comes last, since it adds to the compact table.
+        self.export_due_compact(due, state, out)
+            | self.export_due_full(due, state, out)
+            | self.export_due_brief(due, usual, state, out)
+    }
+
+    /// Those that it books stay in the log if they began before the horizon, and are counted in the `usual` way.
+    fn export_due_brief(&mut self, due: Due, usual: Counted, state: &mut TrackerState, out: Emit) -> bool {
+        let (mut has_news, mut leaving, now_us) = (false, Vec::new(), state.time.horizon_us());
+        let since_us = state.early.before_us().min(state.early.brief_count().0);
+        self.brief.visit(since_us..due.records_before_us.max(due.bookings_before_us), |key, half_open| {
+            let mut entry = state.early.brief_entry(key, half_open);
+            let parts @ [exports, books] = due.of(&entry, state);
+            if !(exports || books) {
+                return;
+            }
+            has_news = true;
+            if let Some(counted) = state.export_narrow(&entry, parts, out) {
+                entry.reasons.set_counted(counted);
+            } else {
+                exports.then(|| state.export_early(&entry, out));
+                books.then(|| state.bookkeeper(out).book_all(&mut entry, now_us));
+            }
+            if books && (entry.reasons.counted() != usual || half_open.first_seen_us() >= now_us) {
+                leaving.push(entry);
             }
         });
-        has_news | self.export_due_compact(due, state, out) | self.export_due_full(due, state, out)
+        for entry in leaving {
+            let hash = state.hasher.hash(&entry.key);
+            self.brief.take(&entry.key, hash);
+            self.insert(hash, entry, &state.hasher);
+        }
+        self.brief.shrink(&state.hasher);
+        has_news
     }
 
     fn export_due_compact(&mut self, due: Due, state: &mut TrackerState, out: Emit) -> bool {

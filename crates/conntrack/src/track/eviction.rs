@@ -132,8 +132,8 @@ impl Tracker {
         let (earliest_us, newest_us) =
             (v4.earliest_us().min(v6.earliest_us()), newest_victim_us.unwrap_or(u64::MAX - 1));
         let until_us = newest_us.min(v4.oldest_block_us().min(v6.oldest_block_us()).max(earliest_us));
-        self.v4.move_brief(until_us + 1, &self.state.hasher);
-        self.v6.move_brief(until_us + 1, &self.state.hasher);
+        self.v4.move_brief(until_us + 1, &self.state);
+        self.v6.move_brief(until_us + 1, &self.state);
         earliest_us <= until_us
     }
 

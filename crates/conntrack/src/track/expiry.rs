@@ -54,8 +54,8 @@ impl Tracker {
         let old = time.enter_next_period();
         filter.move_ends(|until_us| time.moved_deadline_us(until_us, old));
         self.end_patches();
-        self.v4.move_brief(u64::MAX, &self.state.hasher);
-        self.v6.move_brief(u64::MAX, &self.state.hasher);
+        self.v4.move_brief(u64::MAX, &self.state);
+        self.v6.move_brief(u64::MAX, &self.state);
         self.v4.book_spared(&mut self.state, out);
         self.v6.book_spared(&mut self.state, out);
     }

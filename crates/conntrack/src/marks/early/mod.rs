@@ -8,18 +8,22 @@ mod piece;
 mod stored;
 
 use crosstap_packet::TapId;
-use crosstap_record::{PartialReason, Record, Taps};
-use crosstap_tcp::Rules;
+use crosstap_record::{PartialReason, PartialScope, Record, Taps};
+use crosstap_tcp::{HalfOpen, Rules};
 
 use self::piece::LaterPiece;
 use self::stored::{LaterPieces, Name};
 use crate::schedule::timeline::Timeline;
-use crate::table::entry::{Entry, Tracked};
+use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Tracked};
 
 #[derive(Default)]
 pub(crate) struct EarlyExports {
     /// Every open connection last seen before this has been exported as it stands. So an export changes no entry.
     before_us: u64,
+    /// The brief connections that began before this are booked, and are all counted alike: see
+    /// [`count_brief`](Self::count_brief).
+    brief_before_us: u64,
+    is_brief_partial: bool,
     /// The taps that were waited for meanwhile.
     taps: Taps,
     /// The gaps that [`missing_taps`](Self::missing_taps) was last given in this export, and its answer.
@@ -41,6 +45,31 @@ impl EarlyExports {
     /// Called once every connection last seen before `before_us` has been exported.
     pub fn end_export(&mut self, before_us: u64) {
         self.before_us = self.before_us.max(before_us);
+    }
+
+    /// Says that the brief connections that began before `before_us` are booked, and all partial or none. So they can
+    /// stay in their log, which has no room to say that of each.
+    pub fn count_brief(&mut self, before_us: u64, is_partial: bool) {
+        (self.brief_before_us, self.is_brief_partial) = (before_us, is_partial);
+    }
+
+    /// The latest arguments of [`count_brief`](Self::count_brief).
+    #[inline]
+    pub fn brief_count(&self) -> (u64, bool) {
+        (self.brief_before_us, self.is_brief_partial)
+    }
+
+    /// The entry that a brief connection would have in the compact table.
+    #[inline(always)]
+    pub fn brief_entry<const N: usize>(&self, key: &[u8; N], half_open: HalfOpen) -> Entry<N, Compact> {
+        let mut entry =
+            Entry { key: *key, sibling_id: 0, reasons: EarlyReasons::default(), conn: Compact(half_open) };
+        if half_open.first_seen_us() < self.brief_before_us {
+            entry
+                .reasons
+                .set_counted(Counted::AsAttempt(self.is_brief_partial.then_some(PartialScope::OtherTaps)));
+        }
+        entry
     }
 
     /// Turns an open entry's record so far into the one that is exported early.

@@ -119,7 +119,7 @@ impl EarlyExports {
     /// Appends its part of the delta at `horizon_us`, which makes those before `needed_from_us` needless.
     pub fn put(&mut self, needed_from_us: u64, horizon_us: u64, out: &mut Vec<u8>) {
         let put_value = |out: &mut Vec<u8>, bytes: &[u8]| put_with_length(out, |out| out.extend(bytes));
-        let head = postcard::to_extend(&(self.before_us, &self.taps), Vec::new());
+        let head = postcard::to_extend(&(self.before_us, &self.taps, self.brief_count()), Vec::new());
         put_value(out, &head.expect("numbers can be serialised"));
         self.pieces.new_bytes = 0;
         let is_due = |kept: &Kept| kept.stored_us.is_none_or(|stored_us| stored_us < needed_from_us);
@@ -145,9 +145,12 @@ impl EarlyExports {
 
     /// Reads its part of the delta that was taken at `stored_us`, after those of all newer ones.
     pub fn load(&mut self, input: &mut &[u8], stored_us: u64, is_newest: bool) -> Option<()> {
-        let head = postcard::from_bytes(take_with_length(input)?).ok()?;
+        let (head, rest) = postcard::take_from_bytes(take_with_length(input)?).ok()?;
+        // Version 3 has no more in its head.
+        let brief = if rest.is_empty() { (0, false) } else { postcard::from_bytes(rest).ok()? };
         if is_newest {
             (self.before_us, self.taps) = head;
+            (self.brief_before_us, self.is_brief_partial) = brief;
         }
         let pieces = &mut take_with_length(input)?;
         while !pieces.is_empty() {

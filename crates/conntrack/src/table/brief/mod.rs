@@ -106,7 +106,7 @@ impl<const N: usize> BriefLog<N> {
         Some((block.key(row)?, block.state(row)))
     }
 
-    /// Visits at least those that were last seen during `times_us`.
+    /// Visits at least those that were first or last seen during `times_us`.
     #[inline]
     pub fn visit(&self, times_us: Range<u64>, mut visit: impl FnMut(&[u8; N], HalfOpen)) {
         for block in self
