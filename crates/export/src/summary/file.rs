@@ -333,7 +333,7 @@ impl FileBody<'_> {
 
 /// Puts `contents` between a magic word with the version, and a checksum.
 pub(super) fn frame<T: Serialize>(magic: &[u8], contents: &T) -> Vec<u8> {
-    let mut file = super::append::append(contents, [magic, &[VERSION]].concat()).expect(PLAIN_DATA);
+    let mut file = postcard::to_extend(contents, [magic, &[VERSION]].concat()).expect(PLAIN_DATA);
     file.extend_from_slice(&crc32fast::hash(&file).to_le_bytes());
     file.shrink_to_fit();
     file
@@ -361,7 +361,7 @@ fn encode_systems(table: &Table<Aggregate>) -> Vec<u8> {
         return Vec::new();
     }
     let append = |out, ((number, _), row): &(Key, Aggregate)| {
-        super::append::append(&(number, row, row.more()), out).expect(PLAIN_DATA)
+        postcard::to_extend(&(number, row, row.more()), out).expect(PLAIN_DATA)
     };
     zstd::bulk::compress(&table.rows.iter().fold(Vec::new(), append), FASTEST)
         .expect("any bytes can be compressed")
@@ -408,7 +408,7 @@ fn encode_rows<V: Serialize, M: Serialize>(
     more: impl Fn(&V) -> M,
 ) -> Vec<u8> {
     let append = |out, (key, row): &(Key, V)| {
-        super::append::append(&(used.key(*key), row, more(row)), out).expect(PLAIN_DATA)
+        postcard::to_extend(&(used.key(*key), row, more(row)), out).expect(PLAIN_DATA)
     };
     table.rows.iter().fold(Vec::new(), append)
 }

@@ -143,10 +143,10 @@ impl Servers {
             written.limit(WRITTEN_ROWS);
             return written.encode();
         }
-        let table = super::append::append(self, Vec::new())?;
+        let table = postcard::to_extend(self, Vec::new())?;
         self.rows
             .iter()
-            .try_fold(table, |out, server| super::append::append(&server.aggregate.established, out))
+            .try_fold(table, |out, server| postcard::to_extend(&server.aggregate.established, out))
     }
 
     /// A version 1 file has no bytes for this table. Since version 4, each row's [`Established`] follows it.
