@@ -33,4 +33,5 @@ A shipper that is stuck does not hold the mark back, only the files that it lack
 ## Where the setting lives
 
 In the configuration file, like `memory`, and not in the cluster state. That needs no new command or state version, and a restart applies it.
-The price is that nodes with different files delete by whichever leads.
+At first the leader went by its own file. A node that had missed a longer period would then have deleted by the old one, once it was elected.
+So each node leaves its periods in the sink, and the leader takes the longest. The price is that a node which is down holds back a new or shorter period.

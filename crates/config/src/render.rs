@@ -47,7 +47,7 @@ version = {VERSION}
 sink = {sink}
 
 # How long the sink keeps records, and the summaries that reports read. Without these, for ever.
-# The leader goes by its own file, so give every node the same.
+# If the nodes' files differ, the longest period counts.
 {keep_records}
 {keep_summaries}
 

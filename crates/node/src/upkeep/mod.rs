@@ -41,9 +41,7 @@ pub fn spawn(
     let (running, stopped) = tokio::sync::oneshot::channel::<()>();
     std::thread::Builder::new().name("upkeep".into()).spawn(move || {
         runtime.spawn(abandoned::mark_minutes(sink.clone(), node.clone(), consensus));
-        if retention != Retention::default() {
-            runtime.spawn(retention::delete_expired(sink.clone(), node.clone(), retention));
-        }
+        runtime.spawn(retention::delete_expired(sink.clone(), node.clone(), retention));
         runtime.spawn(keep_up(sink, node));
         _ = runtime.block_on(stopped);
         runtime.shutdown_background();

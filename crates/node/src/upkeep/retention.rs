@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use crosstap_export::layout::minute_of;
-use crosstap_sink::{Expirer, Retention, Swept};
+use crosstap_protocol::status::{Membership, Status};
+use crosstap_sink::{Expirer, Retention, Sink, SinkError, Swept};
 
 use super::{RepeatedTask, UPKEEP_INTERVAL};
 use crate::handle::Handle;
@@ -11,20 +12,47 @@ use crate::sink::NodeSink;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10 * 60);
 
-pub async fn delete_expired(shared: NodeSink, node: Handle, retention: Retention) {
-    let (sink, mut expirer) = (shared.files(), Expirer::new(retention));
+/// Every node announces its `own` periods, and the leader applies the longest.
+pub async fn delete_expired(shared: NodeSink, node: Handle, own: Retention) {
+    let (sink, mut expirer) = (shared.files(), Expirer::new(own));
+    let mut announcing = RepeatedTask::new("note in the sink how long files are kept");
+    while announcing.note(own.announce(&sink, &next_status(&shared, &node).await.node).await).is_none() {}
+    if own == Retention::default() {
+        return;
+    }
     let mut deleting = RepeatedTask::new("delete expired files");
     loop {
-        tokio::time::sleep(UPKEEP_INTERVAL).await;
-        if !(shared.may_publish() && node.status().await.is_some_and(|status| status.is_leaders_view())) {
-            continue;
-        }
-        // The clock can only hold deletion back: it keeps traffic that is dated in the future from ageing the rest.
-        if let Some(swept) = deleting.note(expirer.sweep(&sink, minute_of(crosstap_clock::wall_us())).await) {
-            log(swept);
-            tokio::time::sleep(SWEEP_INTERVAL - UPKEEP_INTERVAL).await;
+        if let Some(status) =
+            node.status().await.filter(|status| shared.may_publish() && status.is_leaders_view())
+            && deleting.note(sweep(&sink, &mut expirer, own, status).await).is_some()
+        {
+            tokio::time::sleep(SWEEP_INTERVAL).await;
+        } else {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
         }
     }
+}
+
+/// Waits until this node may write to the sink.
+async fn next_status(shared: &NodeSink, node: &Handle) -> Status {
+    loop {
+        tokio::time::sleep(UPKEEP_INTERVAL).await;
+        if let Some(status) = node.status().await.filter(|_| shared.may_publish()) {
+            return status;
+        }
+    }
+}
+
+async fn sweep(sink: &Sink, expirer: &mut Expirer, own: Retention, status: Status) -> Result<(), SinkError> {
+    let members = status.nodes.into_iter().filter(|node| node.standing != Membership::Retired);
+    expirer.retention = own.longest_of(sink, &Vec::from_iter(members.map(|node| node.name))).await?;
+    if expirer.retention != own {
+        tracing::warn!(
+            "not every node runs with this one's keep-records and keep-summaries yet, so the longest count"
+        );
+    }
+    // The clock can only hold deletion back: it keeps traffic that is dated in the future from ageing the rest.
+    expirer.sweep(sink, minute_of(crosstap_clock::wall_us())).await.map(log)
 }
 
 fn log(Swept { deleted_files, spared_files, awaiting_shippers }: Swept) {

@@ -186,3 +186,16 @@ async fn on_s3_a_sweep_that_fails_halfway_leaves_no_problem_and_the_next_finishe
         .map(|what| [7, 8].map(|minute| format!("expired/{what}-before-2027-01-15_00_0{minute}")));
     assert_eq!(sink.list("expired").await.unwrap(), marks.concat());
 }
+
+#[tokio::test]
+async fn the_longest_period_of_any_node_counts() {
+    let ((_dir, sink), nodes) = (directory(Vec::new()), ["n1".to_owned(), "n2".to_owned()]);
+    let hours = |(records, summaries)| keeping(records, summaries).retention;
+    let leaders = hours((2, 5));
+    leaders.announce(&sink, "n1").await.unwrap();
+    assert_eq!(leaders.longest_of(&sink, &nodes).await.unwrap(), Retention::default());
+    for (others, longest) in [((2, 5), (2, 5)), ((3, 1), (3, 5)), ((0, 9), (0, 9)), ((0, 0), (0, 0))] {
+        hours(others).announce(&sink, "n2").await.unwrap();
+        assert_eq!(leaders.longest_of(&sink, &nodes).await.unwrap(), hours(longest));
+    }
+}
