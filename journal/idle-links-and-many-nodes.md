@@ -66,7 +66,7 @@ The likely loop is that a call which takes over 400 ms is tried on a new link to
 A start of all nodes at once also costs a handshake or more for each pair.
 
 [A patch](experiments/learner-pace.patch) gives nodes without a vote longer before that, and paces their entries. The pace saved the leader nothing with 63 nodes,
-and the runs above differ too much in load to show that the patience helps. It was left out, and deserves a try on a quiet machine.
+and the runs above differ too much in load to show that the patience helps. It was left out; see [below](#a-leader-that-is-short-of-processor).
 
 `crosstap-sim large 200 1000` passes with these changes. Shards were without an owner for 1.65 s, and the worst record took 19.5 s. In the dev profile
 it takes 13 minutes of processor and 2.2 GB, so CI does not run it.
@@ -74,3 +74,52 @@ it takes 13 minutes of processor and 2.2 GB, so CI does not run it.
 ## On a quiet machine
 
 At 44bf654f, once each: with 63 nodes and 140 taps, all shards had committed past the leader's death after 2.0 s, and the cluster took 5.2 cores. With 200 nodes and 20 taps it was 2.1 s and 6.2 cores.
+
+## A link, again
+
+In an agent's profile, 3.4% went to finding the oldest unsent step for each heartbeat, and the supervisor made a fifth of the wake-ups. Now the sender remembers that it has
+caught up, and the supervisor looks every 250 ms, not 100. So an agent notices a request to stop up to 150 ms later. No message or timeout changed. The two were not measured apart.
+
+The builds ran alternately on 12 cores, with priority over other work, and each with 7 and 70 taps at once. Only 80ce08a3 had LTO.
+
+| 21 nodes | ms a second for each further pair | less than 80ce08a3 |
+|---|--:|--:|
+| 80ce08a3 | 0.82; 0.92; 0.85 | |
+| before these two changes | 0.41; 0.39; 0.39 | 49%; 58%; 54% |
+| **with them** | **0.38; 0.34; 0.35** | **54%; 63%; 59%** |
+
+Three earlier rounds ran all six clusters at once beside fault tests, at load averages over 300. Some clusters were still starting, and the ratios ranged from 0.12 to 1.6, so they say nothing.
+
+## A leader that is short of processor
+
+To get the failure at will, the seven voters were moved to one core with some busy loops as the leader was killed. That leaves a leader about 0.12 cores.
+Each run was watched for 25 s. There were two causes.
+
+- **Voters waited in line with all other nodes.** Each step of a heartbeat queued behind hundreds of calls and handshakes, so the lease ran out.
+  Calls to nodes without a vote (*calls*) and incoming handshakes (*handshakes*) now have 32 places each in the runtime's queue (`net/src/background.rs`).
+- **Each node repeated its proposal twice a second,** while the earlier ones still held their links. So each repeat cost the leader a handshake. It is now dropped while an equal one is under way (*repeats*).
+
+| 120 nodes, 10 loops | Times that a leader took office | New connections | Commits behind at the end, s |
+|---|--:|--:|--:|
+| before | 7; 6; 8 | 13,113; 11,857; 12,117 | 29; 29; 28 |
+| **all three changes** | 1; 1; 1 | 755; 620; 692 | 2.4; 2.3; 1.9 |
+
+The parts were tried with 160 nodes and 7 loops. Other work shared the cores, so these are rough. *Patience* is [a patch](experiments/pool-patience.patch) that waits longer on an old link after a slow answer.
+
+| | Took office | New connections | Behind, s |
+|---|--:|--:|--:|
+| before | 8; 5 | 15,741; 12,340 | 29; 30 |
+| all three | 1; 1 | 524; 2,847 | 1.6; 18 |
+| all three, and patience | 1; 1 | 702; 1,094 | 1.4; 1.2 |
+| the same, with 1 place | 1 | 1,112 | 12 |
+| the same, with 8 places, and 160 or 320 ms between calls to a node | 1; 1 | 2,565; 1,219 | 33; 1.6 |
+| repeats and patience | 7 | 4,313 | 28 |
+| repeats and handshakes | 6 | 2,605 | 20 |
+| calls, handshakes and patience | 2 | 17,544 | 28 |
+
+Patience and pacing added nothing, and were left out. No usable run lacked only *handshakes*, so its own gain is unknown.
+
+**What is left.**
+- With 160 nodes and 14 loops, a leader with one place stayed, but commits stood still and it proposed to fence sound nodes. With all nodes on under two thirds of the cores that they need, leaders still changed.
+- A start of all nodes costs a handshake for each pair, in the sink check. On saturated cores, 160 nodes made 60,000 to 80,000 connections and had not all committed after a minute,
+  with or without these changes. A dozen runs in which the leader was killed before that point ended with up to seven leaders, and are not in the tables.

@@ -20,7 +20,7 @@ Worst first.
 | When memory is short, a failover takes over 4 s on an overloaded machine. `evict-and-kill` then fails | [commits](commits-in-flight.md) |
 | A running download can miss a rise of the RTT on its server's side, and a short gap takes asymmetry's lower bound to 0% | [trial](operator-trial.md) |
 | Whether the 2 s before a live pipe's first start count as its gap is a race | [gaps](bugs/feed-gap-too-small.md) |
-| With 120 or 200 nodes on a machine that is short of processor, the leader can change again and again after a leader's death | [many nodes](idle-links-and-many-nodes.md) |
+| If 160 nodes start at once on saturated cores, or all have far less processor than they need at idle, the leader can change again and again | [many nodes](idle-links-and-many-nodes.md) |
 | In the simulator, a site cut of 20 s makes records up to 7 s late on links with twice the usual traffic's room. With links a fifth too narrow, records become partial in 2 seeds of 5 | [turns](turns.md) |
 | A live agent that is stopped while its rings fill loses a few hundred frames. The batches are marked | [several cores](live-cores.md) |
 | A report of over three hours misses a late summary until the leader has checked that digest again | [digests](digests.md) |

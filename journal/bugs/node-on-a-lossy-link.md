@@ -37,3 +37,6 @@ Its proposal would even have been passed on to the next leader. And entries that
 
 **Fix.** It now counts as no leader from the moment that it steps down, and falls silent a round trip later, as one on a narrow link already did (`consensus/src/resign.rs`).
 `a_leader_whose_request_to_take_over_is_lost_stops_leading_at_once` failed before. A longer wait in the controller would only have made the race rarer, and would delay fencing where no voter can take over.
+
+**Result.** Of eight runs of `half-lossy-leader` at a load average of 260, six failed because their taps started late, before the fault. The next twelve all passed, with worst delays of 23.2 to 29.2 s
+and up to 10.7 s without answers. So a lossy leader can still come near the deadline.
