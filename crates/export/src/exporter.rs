@@ -123,7 +123,7 @@ impl Exporter {
         }
         chunk.summaries = std::mem::take(summariser).finish(labels);
         chunk.gaps = gaps.cut(labels);
-        chunk.gaps.extend(pauses.cut());
+        chunk.pauses = pauses.cut().collect();
         std::mem::take(chunk)
     }
 }
@@ -203,8 +203,10 @@ pub struct Chunk {
     record_minutes: BTreeSet<u64>,
     /// Summary files with their minutes.
     summaries: Vec<(u64, Vec<u8>)>,
-    /// The same, of nothing but the taps' gaps and the shards' pauses.
+    /// The same, of nothing but the taps' gaps.
     gaps: Vec<(u64, Vec<u8>)>,
+    /// The same, of nothing but the shards' pauses.
+    pauses: Vec<(u64, Vec<u8>)>,
 }
 
 impl Chunk {
@@ -221,7 +223,7 @@ impl Chunk {
 /// Joins one commit's chunks into files. `name` is unique to the commit.
 ///
 /// Gaps go into the commit's summary of their minute. Where it has none they go into a health file, which
-/// stands for no records.
+/// stands for no records. Pauses always get such a file, so that a listing shows them.
 pub fn seal(name: &str, mut chunks: Vec<Chunk>) -> Vec<ExportFile> {
     let mut health = BTreeMap::<u64, Vec<Vec<u8>>>::new();
     let gaps: Vec<_> = chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.gaps)).collect();
@@ -232,7 +234,16 @@ pub fn seal(name: &str, mut chunks: Vec<Chunk>) -> Vec<ExportFile> {
         }
     }
     let health_file = |(minute, files)| commit_file(minute, &format!("{name}.health"), files);
-    seal_counted(name, chunks).into_iter().chain(health.into_iter().map(health_file)).collect()
+    let mut pauses = BTreeMap::<u64, Vec<Vec<u8>>>::new();
+    for (minute, file) in chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.pauses)) {
+        pauses.entry(minute).or_default().push(file);
+    }
+    let pause_file = |(minute, files)| commit_file(minute, &format!("{name}{}", layout::PAUSED), files);
+    seal_counted(name, chunks)
+        .into_iter()
+        .chain(health.into_iter().map(health_file))
+        .chain(pauses.into_iter().map(pause_file))
+        .collect()
 }
 
 /// A record file for each day that records ended in, so that a day can be removed alone, and a summary file for each

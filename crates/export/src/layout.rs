@@ -15,6 +15,8 @@ const USUAL_SPAN_MINUTES: u64 = 2;
 pub const SUMMARIES: &str = "summaries";
 /// Follows a commit's name in its summary of a minute in which none of its records ended.
 pub const WITHOUT_RECORDS: &str = ".open";
+/// Ends the name of a summary that holds only pauses of shards.
+pub const PAUSED: &str = ".paused.health";
 /// An empty file among a minute's summaries. It says that an operator gave up some of that minute's traffic.
 const ABANDONED: &str = "abandoned.lost";
 /// Each node leaves a mark here as it starts, so a new cluster's sink holds only this.

@@ -11,7 +11,12 @@ use crate::report::SMALLEST;
 use crate::time::now_us;
 
 /// Each holds a table of tap pairs, about 5 MB for 140 taps.
-const MINUTES_AT_ONCE: usize = 16;
+pub const MINUTES_AT_ONCE: usize = 16;
+
+pub fn minutes_with_files(sink: &Sink, minutes: Range<u64>) -> impl Stream<Item = Result<u64, SinkError>> {
+    let walk = MinuteWalk::new(sink, SUMMARIES, minutes, Order::OldestFirst);
+    stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|minute| (minute, walk))) })
+}
 
 /// Each minute that has files, with its summary, in order.
 pub fn each_minute(
@@ -19,8 +24,7 @@ pub fn each_minute(
     minutes: Range<u64>,
     wanted: Wanted,
 ) -> impl Stream<Item = Result<(u64, Summary), SinkError>> {
-    let walk = MinuteWalk::new(sink, SUMMARIES, minutes, Order::OldestFirst);
-    stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|minute| (minute, walk))) })
+    minutes_with_files(sink, minutes)
         .map_ok(move |minute| async move { Ok((minute, read_minute(sink, minute, wanted).await?)) })
         .try_buffered(MINUTES_AT_ONCE)
 }

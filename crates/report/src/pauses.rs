@@ -2,8 +2,9 @@
 
 use std::ops::Range;
 
+use crosstap_export::layout::{PAUSED, SUMMARIES, minute_folder};
 use crosstap_export::summary::{Merge, PausedSpell, Pauses, Sample};
-use crosstap_sink::{Expired, Sink, SinkError, Source, stretches};
+use crosstap_sink::{Expired, Sink, SinkError, Source, Stretch, stretches};
 use futures::TryStreamExt;
 
 use crate::report::SMALLEST;
@@ -19,7 +20,7 @@ const UNKNOWN: &str =
 /// The sentences for a look-up of records in this time. They are of all shards, unless the wanted connection's
 /// `shard` is known.
 pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Result<Vec<String>, SinkError> {
-    let parts = load::each_part(sink, stretches(sink, time.minutes(), u64::MAX).await?, SMALLEST, SMALLEST);
+    let parts = load::each_part(sink, stretches_to_read(sink, time.minutes()).await?, SMALLEST, SMALLEST);
     let (mut parts, mut pauses) = (std::pin::pin!(parts), Pauses::default());
     let expired = Expired::read(sink).await?;
     let first_with_records = expired.before(Source::Records).unwrap_or(0).max(time.minutes().start);
@@ -34,6 +35,26 @@ pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Re
         notes(&pauses, window_us, "Packets of a paused shard are in no record, and the taps spool them.");
     notes.extend((!is_known).then(|| UNKNOWN.to_owned()));
     Ok(notes)
+}
+
+/// Leaves out the minutes whose listing shows that they have no pause. A roll-up may hide one, but is small.
+async fn stretches_to_read(sink: &Sink, minutes: Range<u64>) -> Result<Vec<Stretch>, SinkError> {
+    let mut wanted = Vec::new();
+    for stretch in stretches(sink, minutes, u64::MAX).await? {
+        if stretch.digest.is_some() {
+            wanted.push(stretch);
+            continue;
+        }
+        let may_tell = |path: &String| path.ends_with(".rollup") || path.contains(PAUSED);
+        let look = |minute| async move {
+            let paths = sink.list(&minute_folder(SUMMARIES, minute)).await?;
+            Ok(paths.iter().any(may_tell).then_some(Stretch { minutes: minute..minute + 1, digest: None }))
+        };
+        let found =
+            load::minutes_with_files(sink, stretch.minutes).map_ok(look).try_buffered(load::MINUTES_AT_ONCE);
+        wanted.extend(found.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    }
+    Ok(wanted)
 }
 
 pub(crate) fn report_notes(pauses: &Pauses, sample: Sample) -> Vec<String> {
