@@ -130,3 +130,22 @@ The files' rows are multiples of 80ce08a3's speed by CPU, and in brackets on the
 | 10 a connection, 300 k open | 7.2 | 5.3 | 4.67 | 24.89 |
 
 Bold figures still miss. By the profiles, what is left is one reading in place of two, and a cheaper export of short connections.
+
+## Third result
+With [the second pass over the tap](tap-speed.md), at c91edae4 with LTO, seed 4242, on a far busier machine. The files' rows are medians of five, and Argus's are three pairs.
+
+| | multiple by CPU |
+|---|--:|
+| `analyze`, `whole` and `small` | 2.67, 2.72 |
+| `demo`, `whole` and `small` | **1.50, 1.98** |
+| beside Argus, 100 packets a connection | 5.2, **4.6, 4.9** |
+| 10 a connection, 100 k open | 5.5, 5.0, **4.1** |
+
+Both targets are still missed. `demo` on `whole`, in ms of 2,330:
+
+| reading files, in the kernel | other work of the main and the taps' threads | TLS, mostly handshakes | other work of the network's threads | nodes' workers | rest |
+|--:|--:|--:|--:|--:|--:|
+| 297 | 601 | 256 | 801 | 281 | 94 |
+
+- [Counting routine frames in registers](experiments/files-routine-frames.patch) in the first reading, with pcap's byte order as a constant, gained nothing in eight pairs on one core. Not kept.
+- A file's identity is now hashed through 64 KiB and not 1 MiB. That was not timed alone. The hash itself takes 27 ms, and stays, since a cluster knows a recording by it.

@@ -81,6 +81,8 @@ TLS and the socket take 2.5 ns of the remainder, so nothing there was changed.
 A wrong merge put the taking of a frame before the check for a free place, and lost one frame in 65. It is in 7c281402 and 50ad99b2, and 5868fe8c mends it.
 
 ## What is left
+[A second pass](tap-speed.md) took these up.
+
 - With AVX2 alone the new codec takes about 14 ns where the old took about 10, which cancels most of what the rows gain.
 - A full-size tap misses the cache with 12% of its packets. Its stores to three lists in each of 1,024 shards wait about 6 ns a packet for memory. Stores that bypass the cache might spare that, but need unsafe code.
 - Parsing takes about 90 instructions, of which the compiler spends 15 on spills.
