@@ -27,3 +27,4 @@ What seven cannot show is whether 140 taps, 21 nodes' commits through one leader
 A generating tap takes up to 1.2 cores there, so 35 machines carry the taps.
 
 Those runs found slow copies of record files, and too slow a catching up. Seven nodes suffice to show what more stripes and a stock of slices each gain on a real link.
+They could not settle the stripes, since with seven nodes a pack of deltas is as large as a record file. So 21 nodes run once more, half of them with each number of stripes.

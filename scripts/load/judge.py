@@ -17,6 +17,8 @@ from watch import Note, read_notes
 DEADLINE_S = 30
 # While the feeds run, 3 s of that must be left to spare.
 FLOWING_LIMIT_S = 27
+# From a tap's last watermark: the batch that it was filling, `max-lag`, and a second.
+GIVE_UP_WITHIN_S = 2 + 24 + 1
 # These come from the traffic itself, and not from any fault.
 INHERENT_REASONS = {"ambiguous", "overflow"}
 
@@ -71,7 +73,8 @@ def give_up(notes: Path, plan: Plan) -> tuple[float, float]:
     lines = (line for log in notes.glob("*/node.log") for line in log.open() if "going on without tap" in line)
     at = min(datetime.strptime(line.split()[0], "%Y-%m-%dT%H:%M:%S.%f%z").timestamp() for line in lines)
     statuses = read_notes(notes / plan.watcher / "status.jsonl")
-    return next(note["oldest_watermark_us"] for note in reversed(statuses) if note["at"] < at), at * 1e6
+    mark_us = next(note["oldest_watermark_us"] for note in reversed(statuses) if note["at"] < at)
+    return mark_us, min(at * 1e6, mark_us + GIVE_UP_WITHIN_S * 1e6)
 
 
 def delays(notes: Path, plan: Plan, rows: list[Note]) -> list[tuple[float, float, int]]:
@@ -184,6 +187,7 @@ def main() -> None:
     is_read = any(args.notes.glob("*/watermarks.json"))
     excused = INHERENT_REASONS | set(args.excuse)
     failures = check(args.notes, plan, ledger, start, end, excused) if is_read else ["the sink has not been read back"]
+    failures += ["shards were paused"] if any(note["paused_shards"] for note in statuses) else []
     failures += [f"the healthy node {node} was fenced" for node in sorted(wronged)]
     sys.exit("; ".join(failures) or None)
 

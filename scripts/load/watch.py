@@ -58,7 +58,7 @@ def status() -> Iterator[Note]:
     counters = [tap["books"] for tap in whole["taps"] if tap["books"]]
     marks_us = [tap["watermark_us"] for tap in whole["taps"] if tap["watermark_us"]]
     yield {
-        **{key: whole[key] for key in ("leader", "finished", "committed_us", "outbox_files")},
+        **{key: whole[key] for key in ("leader", "finished", "committed_us", "outbox_files", "paused_shards")},
         **whole["totals"],
         **{key: sum(load[key] for load in loads) for key in ("established", "half_open", "table_bytes")},
         **{key: sum(tap[key] for tap in counters) for key in ("read", "refused", "dropped", "sent_bytes")},
