@@ -1,8 +1,7 @@
 //! Cuts a large pack file into stripes that travel on several links at once, and joins them again.
 //!
 //! One TCP stream carries only a few megabytes a round trip. On a full link it also gets no more than each tap's
-//! stream does, although a third of the bytes are copies. And a commit's streams all run at much the same rate, so it waits
-//! for its longest stripe.
+//! stream does, although a third of the bytes are copies.
 
 use std::collections::BTreeMap;
 
@@ -11,12 +10,8 @@ use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
 use crosstap_timing::{SECOND, SteadyTime};
 use serde::{Deserialize, Serialize};
 
-/// Every peer gets a pack of deltas, so each of these costs a socket for each pair of nodes.
-const USUAL_STRIPES: usize = 4;
+const MOST_STRIPES: usize = 4;
 const LEAST_STRIPE_BYTES: usize = 512 << 10;
-/// A pack that is larger than those, as a commit's records are, is cut into more.
-const LONG_STRIPE_BYTES: usize = 2 << 20;
-const MOST_STRIPES: usize = 16;
 
 /// Each commit in flight has two pack files for a peer, and those of the commit before may still be on their way.
 const UNFINISHED_PER_PEER: usize = 2 * (MAX_COMMITS_IN_FLIGHT + 1);
@@ -33,8 +28,7 @@ pub struct Stripe {
 
 pub fn cut(sending: u64, parts: Vec<Bytes>) -> Vec<(Stripe, Vec<Bytes>)> {
     let len: usize = parts.iter().map(Bytes::len).sum();
-    let most = (len / LONG_STRIPE_BYTES).clamp(USUAL_STRIPES, MOST_STRIPES);
-    let count = (len / LEAST_STRIPE_BYTES).clamp(1, most) as u8;
+    let count = (len / LEAST_STRIPE_BYTES).clamp(1, MOST_STRIPES) as u8;
     let mut stripes: Vec<_> =
         (0..count).map(|index| (Stripe { sending, index, count }, Vec::new())).collect();
     let (stripe_len, mut offset) = (len.div_ceil(count.into()), 0);
@@ -88,9 +82,7 @@ mod tests {
 
     #[test]
     fn stripes_are_even_and_join_in_any_order() {
-        for (lens, count) in
-            [(&[20, 0, 7][..], 1), (&[20, 5 << 18], 2), (&[20, 3 << 20, 0, 6 << 20, 1], 4), (&[40 << 20], 16)]
-        {
+        for (lens, count) in [(&[20, 0, 7][..], 1), (&[20, 5 << 18], 2), (&[20, 3 << 20, 0, 9 << 20, 1], 4)] {
             let parts: Vec<Bytes> =
                 lens.iter().map(|&len| (0..len).map(|at| (at % 251) as u8).collect()).collect();
             let (stripes, mut joiner) = (cut(7, parts.clone()), Joiner::default());

@@ -222,7 +222,7 @@ const _: () = {
 pub const EARLY_EXPORT_INTERVAL_US: u64 = SECOND;
 /// How long a commit is expected to take while a node catches up.
 const CATCH_UP_COMMIT_US: u64 = SECOND;
-/// A node that catches up after a wait keeps the shards that are to move, until it has gained nothing for this long.
+/// For how long after a wait a node that is still catching up keeps the shards that are to move.
 pub const CATCH_UP_US: u64 = 20 * SECOND;
 /// From when a record is due until it has to be in the sink.
 pub const EXPORT_LEAD_US: u64 = 5 * SECOND;

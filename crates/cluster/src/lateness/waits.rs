@@ -18,8 +18,8 @@ pub(crate) struct Waits {
     next_review: SteadyTime,
     /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
     due_us: Option<[u64; 3]>,
-    /// Once the taps that were waited for are back, or given up on: the least by which the node has trailed since, and when.
-    least_backlog: Option<(u64, SteadyTime)>,
+    /// When the taps that were waited for came back, or were given up on.
+    ended_at: Option<SteadyTime>,
     /// The taps of every wait from which some shard of this node has not caught up.
     awaited: BTreeSet<TapId>,
     /// The present at which those waits were last reviewed, here or by a shard's last owner.
@@ -50,14 +50,13 @@ pub(crate) enum WaitStage {
 
 impl Waits {
     pub fn stage(&self) -> Option<WaitStage> {
-        self.due_us
-            .map(|_| if self.least_backlog.is_some() { WaitStage::CatchingUp } else { WaitStage::Waiting })
+        self.due_us.map(|_| if self.ended_at.is_some() { WaitStage::CatchingUp } else { WaitStage::Waiting })
     }
 
     /// A shard that moves has its slices sent again, to a node that has to catch up from its last commit. So it stays
-    /// for as long as this node gains ground.
+    /// for now, unless this node is simply too slow.
     pub fn keeps_shards(&self, now: SteadyTime) -> bool {
-        self.due_us.and(self.least_backlog).is_some_and(|(_, gained_at)| now < gained_at + CATCH_UP_US)
+        self.due_us.and(self.ended_at).is_some_and(|ended_at| now < ended_at + CATCH_UP_US)
     }
 
     /// Goes on with the wait that a loaded shard was in.
@@ -99,9 +98,7 @@ impl Waits {
         self.reviewed_us = report.present_us;
         self.awaited.extend(report.behind.iter().map(|&(tap, _)| tap));
         report.awaited.extend(&self.awaited);
-        let backlog = (present_us.saturating_sub(analysed_us), now);
-        self.least_backlog =
-            report.behind.is_empty().then(|| self.least_backlog.unwrap_or(backlog).min(backlog));
+        self.ended_at = report.behind.is_empty().then(|| self.ended_at.unwrap_or(now));
         let is_waiting = is_catching_up || !report.behind.is_empty();
         self.due_us = is_waiting.then(|| moment.due_us(present_us));
         is_waiting.then(|| WaitReport { foreseen_before_us: moment.foreseen_us(analysed_us), ..report })

@@ -32,17 +32,3 @@ fn records_go_ahead_of_time_only_if_the_workers_cannot_close_them_before_they_ar
     assert_eq!([ahead_s(20, 5), ahead_s(20, 15), ahead_s(20, 40)], [0, 2, 4]);
     assert_eq!(ahead_s(6, 90), 0, "after a short wait, the oldest records are all but closed");
 }
-
-#[test]
-fn a_node_keeps_its_shards_for_as_long_as_it_gains_ground() {
-    let keeps_shards = |analysed_ms_a_second: u64| {
-        let (mut listener, mut waits) = (Listener::new(), Waits::default());
-        let position_us = listener.cut_off(20);
-        for second in 0..30 {
-            listener.listen(1, Some(0));
-            listener.review(&mut waits, position_us + second * analysed_ms_a_second * MILLISECOND, 0);
-        }
-        waits.keeps_shards(listener.now)
-    };
-    assert_eq!([keeps_shards(1200), keeps_shards(1000)], [true, false]);
-}
