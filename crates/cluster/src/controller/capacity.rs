@@ -1,7 +1,7 @@
 //! Rates how much each node can carry, from how busy its workers and its link are.
 //!
-//! A node keeps a full share of the shards until it has used up a third of the spare time that a typical node has. Beyond
-//! that its share is cut to what keeps it there. So nothing moves at light load or when all nodes are alike, and a
+//! A node keeps a full share of the shards until it has used up a third of the spare time that a typical node has, or its workers
+//! are a fifth busier. Beyond that its share is cut to what keeps it there. So nothing moves at light load or when all nodes are alike, and a
 //! slow node is relieved before it falls behind. The ratings are part of the cluster state, which a new leader inherits.
 
 use std::collections::BTreeMap;
@@ -16,6 +16,10 @@ use crate::state::{ClusterState, FULL_CAPACITY};
 const LEAST_CAPACITY: u8 = 10;
 /// A smaller change is not worth the moves, unless it restores a full share.
 const LEAST_CHANGE_ONE_IN: u8 = 10;
+/// By how much a node's workers may be busier than a typical node's.
+const MOST_EXCESS_ONE_IN: u64 = 5;
+/// Workers that are no busier than this catch up in time after any wait.
+const HARMLESS_PERCENT: u64 = 35;
 
 #[derive(Default)]
 pub struct Capacities {
@@ -75,6 +79,31 @@ pub fn busy_percent(report: &Report) -> Option<u64> {
     report.usage.map(|usage| usage.workers_percent.max(usage.link_percent))
 }
 
+#[derive(Clone, Copy)]
+enum Resource {
+    Workers,
+    Link,
+}
+
+impl Resource {
+    fn percent(self, usage: Usage) -> u64 {
+        match self {
+            Resource::Workers => usage.workers_percent,
+            Resource::Link => usage.link_percent,
+        }
+    }
+
+    /// How busy a node may be beside a median node that is `typical` percent busy.
+    fn allowed_percent(self, typical: u64) -> u64 {
+        let allowed = typical + 100u64.saturating_sub(typical) / 3;
+        match self {
+            // After a stall all workers are fully busy, and the cluster has caught up only when the slowest have.
+            Resource::Workers => allowed.min((typical + typical / MOST_EXCESS_ONE_IN).max(HARMLESS_PERCENT)),
+            Resource::Link => allowed,
+        }
+    }
+}
+
 /// The capacity that each report shows. A node without shards, or with only recorded traffic, is taken to be sound.
 fn measure(cluster: &ClusterState, reports: &[(NodeId, &Report)]) -> Vec<(NodeId, u8)> {
     let owners = reports.iter().filter(|(_, report)| report.usage.is_some());
@@ -84,17 +113,17 @@ fn measure(cluster: &ClusterState, reports: &[(NodeId, &Report)]) -> Vec<(NodeId
     if !cluster.has_live_tap() {
         return measured;
     }
-    for percent_of in [|usage: Usage| usage.workers_percent, |usage: Usage| usage.link_percent] {
+    for resource in [Resource::Workers, Resource::Link] {
         // How busy a node would be with the shards of one that has full capacity.
         let at_full_share = |report: &Report| {
             let scale = report.shards as u64 * rated;
-            (percent_of(report.usage?) * all_shards * u64::from(FULL_CAPACITY)).checked_div(scale)
+            (resource.percent(report.usage?) * all_shards * u64::from(FULL_CAPACITY)).checked_div(scale)
         };
         let mut all: Vec<_> = owners.clone().filter_map(|(_, report)| at_full_share(report)).collect();
         all.sort_unstable();
         // The lower median, so that one of two nodes can be slow.
         let Some(&typical) = all.get(all.len().saturating_sub(1) / 2) else { break };
-        let allowed = typical + 100u64.saturating_sub(typical) / 3;
+        let allowed = resource.allowed_percent(typical);
         for ((_, capacity), (_, report)) in measured.iter_mut().zip(reports) {
             if let Some(busy) = at_full_share(report).filter(|&busy| busy > allowed) {
                 *capacity =
@@ -150,8 +179,8 @@ mod tests {
     #[test]
     fn a_slow_node_is_rated_down_before_it_is_overloaded_and_then_left_alone() {
         let mut pair = Pair::new();
-        assert_eq!(pair.play(0..5, [80, 40]), [75, 100]);
-        assert_eq!(pair.play(5..300, [80, 40]), [75, 100]);
+        assert_eq!(pair.play(0..5, [80, 40]), [60, 100]);
+        assert_eq!(pair.play(5..300, [80, 40]), [60, 100]);
     }
 
     #[test]
@@ -173,7 +202,7 @@ mod tests {
         let mut pair = Pair::new();
         pair.play(0..5, [200, 40]);
         pair.1 = Capacities::default();
-        assert_eq!(pair.play(5..24, [40, 40]), [30, 100]);
+        assert_eq!(pair.play(5..24, [40, 40]), [24, 100]);
         assert_eq!(pair.play(24..27, [40, 40]), [100, 100]);
     }
 }
