@@ -224,7 +224,12 @@ impl Chunk {
 ///
 /// Gaps go into the commit's summary of their minute. Where it has none they go into a health file, which
 /// stands for no records. Pauses always get such a file, so that a listing shows them.
-pub fn seal(name: &str, mut chunks: Vec<Chunk>) -> Vec<ExportFile> {
+pub fn seal(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
+    seal_in_parts(name, chunks, usize::MAX)
+}
+
+/// As [`seal`], with a record file for about every `part_bytes`, as far as there are chunks for that.
+pub fn seal_in_parts(name: &str, mut chunks: Vec<Chunk>, part_bytes: usize) -> Vec<ExportFile> {
     let mut health = BTreeMap::<u64, Vec<Vec<u8>>>::new();
     let gaps: Vec<_> = chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.gaps)).collect();
     for (minute, file) in gaps {
@@ -239,11 +244,25 @@ pub fn seal(name: &str, mut chunks: Vec<Chunk>) -> Vec<ExportFile> {
         pauses.entry(minute).or_default().push(file);
     }
     let pause_file = |(minute, files)| commit_file(minute, &format!("{name}{}", layout::PAUSED), files);
-    seal_counted(name, chunks)
-        .into_iter()
+    let part_name = |index| if index == 0 { name.to_owned() } else { format!("{name}-{index}") };
+    (in_parts(chunks, part_bytes).into_iter().enumerate())
+        .flat_map(|(index, chunks)| seal_counted(&part_name(index), chunks))
         .chain(health.into_iter().map(health_file))
         .chain(pauses.into_iter().map(pause_file))
         .collect()
+}
+
+/// Deals the chunks out evenly. The first part gets all summaries, which are much smaller when they are merged.
+fn in_parts(mut chunks: Vec<Chunk>, part_bytes: usize) -> Vec<Vec<Chunk>> {
+    let summaries = chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.summaries)).collect();
+    let bytes = |chunks: &[Chunk]| chunks.iter().map(Chunk::memory_bytes).sum::<usize>();
+    let count = (bytes(&chunks) + part_bytes / 2) / part_bytes;
+    let mut parts = Vec::from_iter((0..count.min(chunks.len()).max(1)).map(|_| Vec::new()));
+    for chunk in chunks {
+        parts.iter_mut().min_by_key(|part| bytes(part)).expect("there is a part").push(chunk);
+    }
+    parts[0].push(Chunk { summaries, ..Chunk::default() });
+    parts
 }
 
 /// A record file for each day that records ended in, so that a day can be removed alone, and a summary file for each

@@ -18,7 +18,7 @@ mod read;
 pub mod summary;
 
 pub use address_text::AddressText;
-pub use exporter::{Chunk, ExportFile, Exporter, seal};
+pub use exporter::{Chunk, ExportFile, Exporter, seal, seal_in_parts};
 pub use footer::{Footer, SMALL_FILE_BYTES};
 pub use labels::Labels;
 pub use prefixes::{AutonomousSystems, PrefixError, PrefixGroups, parse_prefix};

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::copies::rule::CopyRule;
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::state::ObjectRef;
+use crate::state::{FULL_CAPACITY, ObjectRef};
 use crosstap_protocol::ids::{Content, NodeId, ObjectId};
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{HEARTBEAT_US, SECOND, STORE_WAIT_US, SteadyTime};
@@ -22,6 +22,9 @@ const SLOW_FACTOR: u64 = 3;
 const MOST_SIZE_FACTOR: u64 = 3;
 /// Fewer disks than this may all be slow for reasons of their own. If there is no other to try, that makes no difference.
 const CROWD: usize = 3;
+
+/// Smaller files travel together.
+const LARGE_FILE_BYTES: usize = 4 << 20;
 
 /// How long a disk that was slow or failed is the last choice.
 const SLOW_DISK_US: u64 = 20 * SECOND;
@@ -48,6 +51,8 @@ struct Group {
     objects: Vec<Object>,
     /// Files leave the disk long before deltas do, so they do not share a pack file.
     is_files: bool,
+    /// Counts the large files, each of which goes to another disk. Zero for deltas.
+    part: u64,
     standby: Option<NodeId>,
     holders: SmallVec<[NodeId; 2]>,
 }
@@ -63,15 +68,25 @@ struct Attempt {
 impl Replication {
     pub fn new(cx: &Context, objects: Vec<Object>) -> Replication {
         let mut groups: BTreeMap<_, Vec<Object>> = BTreeMap::new();
+        let mut large_files = 0;
         for object in objects {
             let key = match object.id.content {
-                Content::Delta(shard) => (false, cx.cluster.shard(shard).standby),
-                Content::File(_) => (true, None),
+                Content::Delta(shard) => (false, 0, cx.cluster.shard(shard).standby),
+                Content::File(_) if object.bytes.len() < LARGE_FILE_BYTES => (true, 0, None),
+                Content::File(_) => {
+                    large_files += 1;
+                    (true, large_files - 1, None)
+                }
             };
             groups.entry(key).or_default().push(object);
         }
-        let group =
-            |((is_files, standby), objects)| Group { objects, is_files, standby, holders: SmallVec::new() };
+        let group = |((is_files, part, standby), objects)| Group {
+            objects,
+            is_files,
+            part,
+            standby,
+            holders: SmallVec::new(),
+        };
         Replication {
             groups: groups.into_iter().map(group).collect(),
             attempts: BTreeMap::new(),
@@ -169,8 +184,8 @@ impl Group {
         let members = cx.cluster.members.len() as u64;
         let commit = self.objects[0].id.commit;
         let turn = match self.is_files {
-            // A commit's files are its largest pack. Each node sends them halfway round, so that none gets several at once.
-            true => members / 2 + members - u64::from(cx.me.0),
+            // Every node sends each part equally far round the nodes, so that all get the same number.
+            true => members / 2 + self.part + members - u64::from(cx.me.0),
             false => {
                 commit.sequence + u64::from(commit.node.0) + u64::from(self.standby.map_or(0, |node| node.0))
             }
@@ -190,6 +205,7 @@ impl Group {
                 // A standby in this node's site is the target of a move, and needs the copy more.
                 Some(node) != self.standby,
                 node != cx.me,
+                self.is_files && member.capacity < FULL_CAPACITY,
                 (u64::from(node.0) + turn) % members,
             )
         });
@@ -254,6 +270,19 @@ mod tests {
         assert_eq!(case.poll(1), None);
         case.answer(0, true);
         assert_eq!(case.poll(2), Some(vec![0, 2]));
+    }
+
+    #[test]
+    fn each_large_file_goes_to_another_node() {
+        let mut case = Case::new("abcdefg", 1);
+        let commit = CommitId { node: NodeId(0), epoch: 1, sequence: 1 };
+        let file = |(index, len)| {
+            Object::new(ObjectId { commit, content: Content::File(index) }, vec![0; len].into())
+        };
+        let lens = [LARGE_FILE_BYTES, 10, LARGE_FILE_BYTES, 10, LARGE_FILE_BYTES];
+        case.replication = Replication::new(&case.cx, (0..).zip(lens).map(file).collect());
+        case.poll(0);
+        assert_eq!(case.asked(), [0, 2, 3, 4]);
     }
 
     #[test]

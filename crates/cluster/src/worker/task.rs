@@ -16,6 +16,9 @@ use crate::object::Object;
 /// Fewer packets than this take well under a second, whatever they are.
 const LARGE_STEP_PACKETS: u64 = 50_000;
 
+/// A commit waits for the peer that gets most of it. At full load, each gets about this much of its deltas.
+const RECORD_FILE_BYTES: usize = 10_000_000;
+
 #[must_use = "its shard or its commit waits for it"]
 pub struct Task {
     pub(super) boot_nonce: u64,
@@ -206,8 +209,10 @@ fn contain<T>(shard: ShardId, step_start_us: u64, work: impl FnOnce() -> T) -> R
 }
 
 fn seal(commit: CommitId, name: &str, chunks: Vec<Chunk>) -> Product {
-    let files = crosstap_export::seal(name, chunks).into_iter().zip(0..).map(|(file, index)| {
-        (file.path, Object::new(ObjectId { commit, content: Content::File(index) }, file.bytes))
-    });
+    let files = crosstap_export::seal_in_parts(name, chunks, RECORD_FILE_BYTES).into_iter().zip(0..).map(
+        |(file, index)| {
+            (file.path, Object::new(ObjectId { commit, content: Content::File(index) }, file.bytes))
+        },
+    );
     Product::Sealed(files.collect())
 }

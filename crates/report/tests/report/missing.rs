@@ -443,3 +443,21 @@ async fn unwatched_records_are_used_and_a_note_says_why_some_are_undetermined() 
         assert_eq!(printed(&fixture, kind, "", Format::Table).await.contains("unwatched"), is_noted);
     }
 }
+
+#[tokio::test]
+async fn a_commit_in_several_record_files_reads_as_it_does_in_one_and_misses_nothing() {
+    let mut answers = Vec::new();
+    for (part_bytes, record_files) in [(usize::MAX, 1), (1, 3)] {
+        let fixture = Fixture::empty();
+        let chunks = ["08:00:58", "08:01:01", "08:00:59"].map(|time| {
+            let mut exporter = Exporter::new(fixture.labels.clone());
+            exporter.push_whole(&connection(&fixture, time, &[0], &[0]));
+            exporter.cut()
+        });
+        let files = crosstap_export::seal_in_parts("n1-a-0-1", chunks.into(), part_bytes);
+        assert_eq!(files.iter().filter(|file| file.path.ends_with(".parquet")).count(), record_files);
+        fixture.publish(&files).await;
+        answers.push(printed(&fixture, Kind::Loss, "--by minute", Format::Jsonl).await);
+    }
+    assert_eq!(answers[0], answers[1]);
+}
