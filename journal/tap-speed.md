@@ -5,7 +5,7 @@ After [rows](rows-at-the-tap.md) and [the codec](column-codec.md), agents took a
 A full-size tap was to be 2.5 times as fast as at 80ce08a3, also with AVX2 alone, and no kind of traffic slower.
 
 This pass gains about a tenth of the time and a quarter of the memory, and writes the same bytes. **It misses 45 ns, and 2.5 times with AVX2 alone.**
-With AVX2 alone, `nat` and an elephant are also still 1 to 4% slower than at 80ce08a3.
+With AVX2 alone, `nat` is also still 1 to 4% slower than at 80ce08a3.
 
 ## Method
 A virtual Zen 5 at 3.6 GHz, whose other cores were busy throughout. Steal time in the runs of the default `bench` was under 0.3%.
@@ -78,6 +78,7 @@ No stage has over a quarter, and **fewer instructions mostly saved less than hal
 | Vectors without timestamps skip them | −0.1 to −0.4 ns |
 | A wide symbol's fields come straight from the block, up to the last that has bits | `nat` −1 ns |
 | Chunks of openings and extras twice as long | lone SYNs −1.5 ns |
+| After the tables above: a long run is fetched ahead while it is transposed, and cut in longer strides | elephant −1 to −3.6 ns. It then had 1.11 to 1.16 times 80ce08a3's speed, in a busier minute |
 
 ## What failed
 

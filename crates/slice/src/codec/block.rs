@@ -1,7 +1,7 @@
 //! Some runs' packets in columns, lane after lane, while the writer works on them.
 
 use bytemuck::Zeroable;
-use crosstap_packet::{Marks, Row, set_bits};
+use crosstap_packet::{CACHE_LINE_BYTES, Marks, Row, prefetch_far, set_bits};
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 
@@ -72,7 +72,7 @@ pub fn store<S: Simd>(column: &mut Column, slot: usize, values: S::u32s) {
 impl Block {
     /// Puts some of the sorted rows into the slots from `slot` on.
     #[inline(always)]
-    pub fn load_rows<S: Simd>(
+    pub fn load_rows<S: Simd, const IS_OF_LONG_RUN: bool>(
         &mut self,
         simd: S,
         sorted: &Sorted,
@@ -82,6 +82,10 @@ impl Block {
         for done in (0..rows.len()).step_by(vectors::WIDTH) {
             let own: &[Row; vectors::WIDTH] =
                 sorted.rows[rows.start + done..].first_chunk().expect("it is padded");
+            // A long run does not fit the cache. This fetches the piece after the next, into which cutting looks ahead.
+            for row in own.iter().step_by(CACHE_LINE_BYTES / size_of::<Row>()).filter(|_| IS_OF_LONG_RUN) {
+                prefetch_far(std::ptr::from_ref(row).wrapping_add(2 * rows.len()));
+            }
             let [Row(a), Row(b), Row(c), Row(d), Row(e), Row(f), Row(g), Row(h)] = own;
             let [seq, ack, ts_val, ts_ecr] = four_columns(simd, [a, b, c, d, e, f, g, h], Row::SEQ);
             let [sizes, control, clock, number] = four_columns(simd, [a, b, c, d, e, f, g, h], Row::SIZES);

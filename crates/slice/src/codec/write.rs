@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytemuck::zeroed_box;
 use bytes::Bytes;
-use crosstap_packet::{CACHE_LINE_BYTES, Packet, Row, Segment, Side, prefetch_far};
+use crosstap_packet::{Packet, Segment, Side};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::bits::BitWriter;
@@ -163,7 +163,7 @@ impl SliceWriter {
                 .push(Planned { key: run as u32, bounds: [slot(row), slot(a), slot(b), slot(c), slot(end)] });
             (run, row) = (run + 1, end);
         }
-        self.block.load_rows(simd, sorted, first_row as usize..row as usize, FIRST_SLOT);
+        self.block.load_rows::<S, false>(simd, sorted, first_row as usize..row as usize, FIRST_SLOT);
         run
     }
 
@@ -172,18 +172,12 @@ impl SliceWriter {
     fn load_piece<S: Simd>(&mut self, simd: S, sorted: &Sorted, run: usize, starts: Rows, ends: Rows) {
         let mut bounds = [FIRST_SLOT as u32; _];
         for lane in 0..Sorted::LANES {
-            self.block.load_rows(
+            self.block.load_rows::<S, true>(
                 simd,
                 sorted,
                 starts[lane] as usize..ends[lane] as usize,
                 bounds[lane] as usize,
             );
-            // A long run does not fit the cache. This fetches the piece after the next, into which cutting looks ahead.
-            let next = sorted.rows[ends[lane] as usize..].as_ptr();
-            let bytes = (ends[lane] - starts[lane]) as usize * size_of::<Row>();
-            (0..bytes)
-                .step_by(CACHE_LINE_BYTES)
-                .for_each(|at| prefetch_far(next.wrapping_byte_add(bytes + at)));
             bounds[lane + 1] = bounds[lane] + (ends[lane] - starts[lane]);
         }
         self.planned.push(Planned { key: run as u32, bounds });
@@ -286,8 +280,8 @@ fn cut(sorted: &Sorted, starts: Rows, ends: Rows) -> Rows {
     let (mut cuts, mut room) = (starts, PIECE_PACKETS as u32);
     while room > 0 && cuts != ends {
         // Of equally many next rows in each lane, those that end first are surely among the earliest that have room.
-        let stride = (room / Sorted::LANES as u32).max(1);
         let open = (0..Sorted::LANES).filter(|&lane| cuts[lane] < ends[lane]);
+        let stride = (room / open.clone().count() as u32).max(1);
         let strides = open.map(|lane| (lane, stride.min(ends[lane] - cuts[lane])));
         let (lane, rows) =
             strides.min_by_key(|&(lane, rows)| order(lane, cuts[lane] + rows - 1)).expect("one is open");
