@@ -77,6 +77,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
     world.figures.partial_records = records().filter(|record| !record.partial_reasons.is_empty()).count();
 
     one_record_each(&exported)?;
+    another_agent_has_every_overlap(world)?;
     acknowledged_packets_count_once(world, &exported)?;
     world.paused_shards_acknowledge_nothing()?;
     let reference = Reference::new(world, world.schedule_of_timeouts());
@@ -119,6 +120,27 @@ fn one_record_each(exported: &Exported) -> Result<(), Violation> {
         Some((record, _)) => Err(Violation::Duplicate(format!("{record:?}"))),
         None => Ok(()),
     }
+}
+
+/// An agent spools no slice that it calls overlap, so another agent of its tap must have pushed that slice too.
+fn another_agent_has_every_overlap(world: &World) -> Result<(), Violation> {
+    let layout = world.scenario.layout;
+    for agent in &world.agents {
+        for ack in agent.acks.iter().filter(|ack| ack.status == AckStatus::Overlap) {
+            let others =
+                world.agents.iter().filter(|&other| other.tap == agent.tap && !std::ptr::eq(other, agent));
+            let of_step = others
+                .flat_map(|other| &other.pushed)
+                .filter(|batch| layout.floor(batch.to_us - 1) == ack.step_start_us);
+            if !of_step.flat_map(|batch| &batch.slices).any(|slice| slice.shard == ack.slice.shard) {
+                let id = (agent.tap, ack.step_start_us, ack.slice.shard);
+                return Err(Violation::Miscounted(format!(
+                    "{id:?} was left to another agent, but none pushed it"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// A slice that was never answered, because its agent died, may be counted or not.

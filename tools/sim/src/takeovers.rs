@@ -60,6 +60,19 @@ fn agents_that_are_replaced_in_turn_leave_no_gap_and_nothing_to_spool() {
 }
 
 #[test]
+fn the_checks_catch_an_overlap_from_before_the_successor_began() {
+    let scenario = scenario(0, Vec::new());
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    world.run_until(BEGIN_US).unwrap();
+    world.start_successor(0);
+    world.run().unwrap();
+    world.agents[0].acks[0].status = AckStatus::Overlap;
+    let result = format!("{:?}", check::promises(&mut world));
+    assert!(result.contains("was left to another agent, but none pushed it"), "{result}");
+}
+
+#[test]
 fn a_fault_of_the_nodes_at_any_moment_of_a_takeover_leaves_no_gap() {
     let kinds =
         [Kind::Kill, Kind::Pause, Kind::Isolate, Kind::CutFromOneTap, Kind::CutTapsOff, Kind::PowerCut];

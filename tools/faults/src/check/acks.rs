@@ -56,10 +56,15 @@ pub fn check_counters(
             }
         }
     }
-    // If both agents of a takeover have left a slice to the other, no spool has it, so it has to be in the records.
-    for (id, copies) in overlaps.into_iter().filter(|(_, copies)| copies.len() > 1) {
-        let fullest = copies.into_iter().max_by_key(|sent| sent.packets).expect("there are two");
-        all.entry(id).or_insert(Sent { ack: Some(AckStatus::Counted), ..fullest });
+    for (id, copies) in overlaps {
+        // If both agents of a takeover have left a slice to the other, no spool has it, so it has to be in the records.
+        if copies.len() > 1 {
+            let fullest = copies.into_iter().max_by_key(|sent| sent.packets).expect("there are two");
+            all.entry(id).or_insert(Sent { ack: Some(AckStatus::Counted), ..fullest });
+        }
+        verdict.require(all.contains_key(&id), Check::Spool, || {
+            format!("{} was left to another agent, but none pushed it", name(evidence, id))
+        });
     }
     for tap in evidence.samples.iter().flat_map(|sample| &sample.status.taps) {
         let balanced = tap.books.as_ref().is_none_or(balances);
@@ -120,11 +125,16 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                 });
             }
             Event::End { ref counters, .. } => {
+                let claims = [
+                    (Some(AckStatus::Counted), counters.counted),
+                    (Some(AckStatus::Refused), counters.refused),
+                    (Some(AckStatus::Dropped), counters.dropped),
+                    (None, counters.pending),
+                    (Some(AckStatus::Overlap), counters.overlap),
+                ];
                 let history =
-                    [Some(AckStatus::Counted), Some(AckStatus::Refused), Some(AckStatus::Dropped), None]
-                        .map(|ack| slices.values().map(|sent| packets_with(sent, ack)).sum::<u64>());
-                let agree =
-                    history == [counters.counted, counters.refused, counters.dropped, counters.pending];
+                    claims.map(|(ack, _)| slices.values().map(|sent| packets_with(sent, ack)).sum::<u64>());
+                let agree = history == claims.map(|(_, packets)| packets);
                 verdict.require(agree && balances(counters), Check::Books, || {
                     format!("tap {tap} ended with {counters:?}, and its history adds up to {history:?}")
                 });

@@ -38,6 +38,20 @@ pub const OF_RECORDS: &[Tampering] = &[
             }
         }
     }),
+    ("the counters claim an overlap that the history lacks", Check::Books, |evidence| {
+        for event in events(evidence) {
+            if let Event::End { counters, .. } = event {
+                counters.overlap += 1;
+            }
+        }
+    }),
+    ("a slice is left to an agent that never had it", Check::Spool, |evidence| {
+        if let Some(Event::Ack { status, .. }) =
+            events(evidence).find(|event| matches!(event, Event::Ack { .. }))
+        {
+            *status = AckStatus::Overlap;
+        }
+    }),
     ("a slice is answered twice", Check::Books, |evidence| {
         let events = &mut evidence.agents[0].events;
         events.push(events.iter().find(|event| matches!(event, Event::Ack { .. })).unwrap().clone());
