@@ -46,6 +46,7 @@ impl World<'_> {
             waits: waits.map(wait).collect(),
             schedule: self.schedule_of_timeouts(),
             deadline: self.deadline(),
+            has_busy_workers: self.hosts.iter().any(|host| host.has_been_busy),
         }
     }
 }

@@ -33,6 +33,8 @@ pub struct Host {
     pub disk: Disk,
     pub inbound: Inbound,
     pub speed: Speed,
+    /// Whether its workers have ever run at a speed at which packets take time.
+    pub has_been_busy: bool,
     /// The disk as it was some time ago.
     pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
 }
@@ -124,7 +126,8 @@ impl World<'_> {
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         outputs.into_iter().for_each(|output| self.carry_out(node, output));
 
-        let Host { process, speed, .. } = &mut self.hosts[node];
+        let Host { process, speed, has_been_busy, .. } = &mut self.hosts[node];
+        *has_been_busy |= speed.us_per_packet > 0.0 || speed.us_per_step > 0.0;
         let process = process.as_mut().expect("outputs do not kill");
         // Threads get an uneven share of time, so that cuts find them at any point.
         let mut actions: Vec<_> = (0..self.scenario.tuning.workers)

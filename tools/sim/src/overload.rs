@@ -200,11 +200,12 @@ fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_ret
     run.finish();
 }
 
-/// Plays `trouble`. It must fill more than half of the buffers, and any pause is a violation.
+/// Plays `trouble` on busy nodes. It must fill more than half of the buffers, and any pause is a violation.
 fn pauses_nothing(buffer_s: u64, edit: impl FnOnce(&mut Scenario), trouble: impl FnOnce(&mut Run)) {
     const SECONDS: u64 = 220;
     let setup = setup(SECONDS, buffer_s, edit);
     let run = &mut Run::start(&setup);
+    run.load(Limit::Processor, 0.6);
     trouble(run);
     let backlogs_s = (run.world.now_us / SECOND..SECONDS).map(|second| {
         run.until(second);
@@ -217,14 +218,7 @@ fn pauses_nothing(buffer_s: u64, edit: impl FnOnce(&mut Scenario), trouble: impl
 
 #[test]
 fn a_failover_pauses_nothing() {
-    pauses_nothing(
-        6,
-        |_| {},
-        |run| {
-            run.load(Limit::Processor, 0.6);
-            run.fault(Kind::Kill, 150)
-        },
-    );
+    pauses_nothing(6, |_| {}, |run| run.fault(Kind::Kill, 150));
 }
 
 #[test]

@@ -14,6 +14,8 @@ use crate::{DEADLINE_US, Deadline};
 pub const HARMLESS_US: u64 = 4 * SECOND;
 /// No record is exported early while it has more than this left of its time.
 const LEAD_US: u64 = 5 * SECOND;
+/// A busy node may export so much sooner still, since it can foresee that it will not close the record in time.
+const BUSY_LEAD_US: u64 = 4 * SECOND;
 
 /// A time in which a tap held the cluster up, in capture time.
 pub struct Wait {
@@ -27,6 +29,8 @@ pub struct EarlyExports {
     pub waits: Vec<Wait>,
     pub schedule: Schedule,
     pub deadline: Deadline,
+    /// Whether the test has made the nodes' workers busy.
+    pub has_busy_workers: bool,
 }
 
 pub fn is_behind(record: &Record) -> bool {
@@ -56,7 +60,8 @@ impl EarlyExports {
         of_key: impl IntoIterator<Item = &'a Record>,
     ) -> bool {
         let seen_us = record.last_seen_us;
-        let was_due = arrived_us + LEAD_US >= seen_us + self.deadline.least_allowed_us(seen_us)
+        let lead_us = LEAD_US + if self.has_busy_workers { BUSY_LEAD_US } else { 0 };
+        let was_due = arrived_us + lead_us >= seen_us + self.deadline.least_allowed_us(seen_us)
             && record
                 .missing_taps
                 .iter()

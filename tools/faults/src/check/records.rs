@@ -47,6 +47,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         waits: excuses.waits(),
         schedule: expected.schedule.clone(),
         deadline: evidence.deadline(),
+        has_busy_workers: false,
     };
     for (record, arrival_us) in evidence.records.iter().filter(|(record, _)| is_behind(record)) {
         let of_key = keys[&key_of(record).0].exported.iter().copied();
