@@ -14,11 +14,11 @@ fn a_node_that_never_gets_the_entry_that_retires_it_exits_and_does_not_start_aga
     rig.cluster.nodes[1].signal(Signal::STOP).unwrap();
     // With its links open, the entry would wait for it in a socket.
     rig.cluster.nodes[0].kill().unwrap();
-    rig.cluster.nodes[0].start().unwrap();
+    // The only voter starts without an answer from n2 only if it is told to.
+    let mut voter = Job::start(&mut rig.command("node --name n1 --workers 1 --memory 512MiB --force-vote"));
     rig.cluster.wait_for("serve again", LIMIT, |status| status.ready).unwrap();
     succeed(&mut rig.command("admin retire-node n2"));
-    let log = rig.cluster.nodes[0].log.clone();
-    let has_left = |_: &_| std::fs::read_to_string(&log).unwrap().contains("RemoveNodes");
+    let has_left = |_: &_| voter.has_printed("RemoveNodes");
     rig.cluster.wait_for("drop n2 from its Raft group", LIMIT, has_left).unwrap();
 
     rig.cluster.nodes[1].signal(Signal::CONT).unwrap();
@@ -28,7 +28,7 @@ fn a_node_that_never_gets_the_entry_that_retires_it_exits_and_does_not_start_aga
         &mut rig.command("node --name n2 --workers 1 --memory 512MiB"),
         "is not a member, or is retired",
     );
-    rig.cluster.check_nodes().unwrap();
+    assert!(voter.is_running());
 }
 
 #[test]
