@@ -75,14 +75,17 @@ fn a_live_pipe_exports_while_it_has_only_control_frames_and_spools_what_was_not_
 }
 
 /// 250 SYNs in 5 s.
-fn write_busy_traffic(pipe: &mut impl Write) {
-    // The frames follow the clock, but are stamped evenly, so that a pause of this thread does not show.
+fn write_busy_traffic(pipe: &mut LivePipe) {
+    // The frames follow the clock, but are stamped evenly, so that a pause of this thread does not show. A control frame
+    // that overtook them would show it.
+    pipe.set_clock(None);
     let began_us = wall_us();
     for number in 0..250 {
         let time_us = began_us + 20_000 * u64::from(number);
         thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
         pipe.write_all(&pcap_syn(time_us, number)).unwrap();
     }
+    pipe.set_clock(Some(0));
 }
 
 #[test]
