@@ -20,8 +20,8 @@ So the choice is among the shards that trail at least half as far as the last.
 | returns as trials | a prediction | a link's spare room shows only when it is used |
 | cut traffic is booked apart | as left out | a return picks up every open connection of its shards midway. At full load that is over a tenth of those that a minute counts, which makes rates null |
 
-**Settling takes long.** Under 1.5 times the load, with a share s running from time T on, the backlog is gone at T(1-s)/(1-1.5s). For s = 0.53 that is 2.3 T.
-A buffer of 130 s, the default at a full tap, is half full at T = 195 s. So records are late for 450 s at best. Waiting for two thirds would make it 600 s.
+**Settling takes long.** Under 1.5 times the load, with a share s running from time T on, the backlog is gone at T(1-s)/(1-1.5s). For s = 0.51 that is 2.1 T.
+A buffer of 130 s, the default at a full tap, is half full at T = 195 s. So records are late for 410 s at best. Waiting for two thirds would make it 540 s.
 The price of acting at a half is that an overload which ends between 195 and 390 s pauses shards although the buffers would just have held.
 
 ## What real links showed
@@ -41,6 +41,28 @@ The speed is that of commits. These runs took the link's rate from the first min
 - **Capacity chased noise.** Above 100% there is no spare time, and so no dead band. Each move has slices sent again.
 - **A pause made every open connection dormant**, 18,000 a node beside 9,000 others, and they were copied again every idle timeout. What forgetting them gains by itself was not measured.
 - **Nodes that race ahead slow the others down**, by their copies. The slowest node lost ground while the records that came out showed a speed of 1.1. So the mean position counts too.
+
+## Ten minutes at 1.5 times the load
+The links followed an unloaded twin's, at two thirds of its rate, with 14 taps. A first try aimed the remaining shards at 80% of what the nodes carried. It kept 55% running, and was still 40 s behind after
+450 s. So the aim is now 75%, but with a floor of 51% of the shards wherever that fits. The floor is there for the target of half. Three more tries were starved of processor, and say nothing.
+
+| the taps' buffers hold | 130 s | 76 s |
+|---|---|---|
+| 70 of 144 shards are paused after | 180 s | 120 s |
+| the last late record comes after | 490 s | the overload's end |
+| whole records from then on, of the twin's | 51.3 to 51.5% | 51.3 to 51.4% |
+| whole and punctual, in the ninth and the tenth minute | **51.4%, 51.5%** | **34%, 42%** |
+| packets dropped; nodes fenced | none; none | none; two |
+| all shards are back after the overload's end | 90 s | 170 s |
+| `asymmetric_pct` of the ten minutes; the twin has 49.44 | 49.45 | 49.46 |
+| `retransmitted_pct`; the twin has 0.6115 | 0.5987 | 0.5999 |
+| the same of the last six minutes; the twin has 0.6118 | 0.5946 | 0.5919 |
+
+- **In the second run one node never caught up.** Its link was full while another's carried two thirds as much. No shards left it, probably because a rating must now hold for 20 s, and the readings are noisy.
+- **Loss is off by 1.9 to 3.3%, which is more than the fiftieth that we wanted.** It is the sample's error. In the twin's own records, the connections that these runs kept have 3.0% and 3.2% less loss than all.
+  Random halves of its 305,000 connections with data have a standard deviation of 1.6%. Full load has 440 times as many. An earlier run with 42 taps was 2% too high.
+- `sampled_pct` was within two points of the true share of packets in every finished minute.
+- With 3.5 Mbit/s into each node, two taps still starve the copies: 0.4 MB takes over the 10 s that a store may, and nothing is committed or paused. That limit should not run while bytes move.
 
 ## What the simulator showed
 - One large batch looked like a failed return, at a load of 0.3. A slip must now last 4 s.
