@@ -74,7 +74,7 @@ In the order of the rows, on the first row's traffic unless another is named.
 | a third copy of the spans, for [two vantages](experiments/spans/two-vantages.patch) | time +2% | no |
 | one copy for any number of vantages | time +1% | no |
 | [rare timing events out of line](experiments/spans/rare-timing-apart.patch) | time +1% | no |
-| spans for the one vantage that a route change leaves | time 0%; −8% on the lab's `route-change`, +4% on two others. **Its state differed from the general path's**, because the vantage was looked for again after the timing had moved the direction's numbers | later, mended |
+| spans for the one vantage that a route change leaves | time 0%; −8% on the lab's `route-change`, +4% on two others. **Its state differed from the general path's**, because the vantage was looked for again after the timing had moved the direction's numbers | [later](cost-of-missing-taps.md) |
 
 The patches apply to 2b21b073.
 
