@@ -7,7 +7,7 @@ use crosstap_conntrack::Schedule;
 use crosstap_export::summary::PausedShard;
 use crosstap_export::{Chunk, Exporter, Labels};
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, Closing, LinkBooking, PartialReason, PartialScope, RecordBatch};
+use crosstap_record::{Booking, LinkBooking, PartialScope, RecordBatch};
 
 use super::WorkCounters;
 
@@ -81,8 +81,8 @@ impl Output {
 impl crosstap_conntrack::Output for Output {
     fn write(&mut self, batch: &RecordBatch) {
         self.counters.write(batch);
-        let is_cut = |row: Closing| row.partial_reasons.contains(PartialReason::StateLost);
-        if self.is_near_pause && !batch.narrow().is_empty() && batch.closings().any(is_cut) {
+        let mut rows = batch.narrow_runs().flat_map(|(rows, _)| rows);
+        if self.is_near_pause && rows.any(|row| self.is_cut_by_pause(row.shape.scope)) {
             // The exporter would book narrow rows itself.
             batch.book_narrow(|booking| self.book(booking));
             return self.exporter.write(&batch.records().collect());
