@@ -28,3 +28,5 @@ A generating tap takes up to 1.2 cores there, so 35 machines carry the taps.
 
 Those runs found slow copies of record files, and too slow a catching up. Seven nodes suffice to show what more stripes and a stock of slices each gain on a real link.
 They could not settle the stripes, since with seven nodes a pack of deltas is as large as a record file. So 21 nodes run once more, half of them with each number of stripes.
+
+The last question is the promise itself: does 934cf2f0 hold full load on 21 nodes three times, and 70% through a site's cut and its loss?
