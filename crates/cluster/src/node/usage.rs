@@ -3,10 +3,16 @@
 //! Time is counted for each batch that is analysed, and not for each second that passes. So a node that catches up does
 //! not look busier than it will be afterwards, and one that falls behind shows by how much it is overloaded.
 
+use std::collections::VecDeque;
+
 use crosstap_protocol::messages::Usage;
 use crosstap_timing::{SteadyTime, USAGE_WINDOW_US};
 
 use crate::worker::Effort;
+
+/// The figures are medians of so many windows. One batch in five ends a booking period and costs twice as much, at
+/// another moment on each node.
+const WINDOWS: usize = 5;
 
 /// The node's totals at one moment.
 #[derive(Clone, Copy)]
@@ -19,55 +25,45 @@ pub(super) struct Reading {
 pub(super) struct UsageMeter {
     step_us: u64,
     threads: u64,
-    window_start: Option<Reading>,
-    last_window: Option<[Reading; 2]>,
-    earlier_window: Option<[Reading; 2]>,
+    /// Where the last windows begin and end, the oldest first.
+    edges: VecDeque<Reading>,
 }
 
 impl UsageMeter {
     pub fn new(step_us: u64, threads: usize) -> UsageMeter {
-        UsageMeter {
-            step_us,
-            threads: threads as u64,
-            window_start: None,
-            last_window: None,
-            earlier_window: None,
-        }
+        UsageMeter { step_us, threads: threads as u64, edges: VecDeque::new() }
     }
 
     /// A window ends once it has lasted long enough, and holds a batch for each of the node's `shards`.
     pub fn read(&mut self, reading: Reading, shards: usize) {
         if shards == 0 {
-            return (self.window_start, self.last_window) = (None, None);
+            return self.edges.clear();
         }
-        let start = *self.window_start.get_or_insert(reading);
-        if reading.at >= start.at + USAGE_WINDOW_US
-            && reading.effort.steps >= start.effort.steps + shards as u64
-        {
-            self.earlier_window = self.last_window;
-            (self.window_start, self.last_window) = (Some(reading), Some([start, reading]));
+        let has_ended = |start: &Reading| {
+            reading.at >= start.at + USAGE_WINDOW_US
+                && reading.effort.steps >= start.effort.steps + shards as u64
+        };
+        if self.edges.back().is_none_or(has_ended) {
+            self.edges.drain(..self.edges.len().saturating_sub(WINDOWS));
+            self.edges.push_back(reading);
         }
     }
 
-    /// What so many shards take, if each costs what one did in the last window.
+    /// What so many shards take, if each costs what one has lately.
     pub fn usage(&self, shards: usize) -> Option<Usage> {
-        self.last_window.map(|window| self.usage_in(window, shards))
-    }
-
-    /// The lesser of the workers' last two figures, since one may be a hiccup.
-    pub fn least_workers_percent(&self, shards: usize) -> u64 {
-        let percent =
-            |window: Option<_>| window.map_or(0, |window| self.usage_in(window, shards).workers_percent);
-        percent(self.last_window).min(percent(self.earlier_window))
-    }
-
-    fn usage_in(&self, [start, end]: [Reading; 2], shards: usize) -> Usage {
-        let analysed_us = (end.effort.steps - start.effort.steps) * self.step_us;
-        let percent = |busy_us: u64| 100 * busy_us * shards as u64 / analysed_us;
-        Usage {
-            workers_percent: percent(end.effort.busy_us - start.effort.busy_us) / self.threads,
-            link_percent: percent(end.link_busy_us - start.link_busy_us),
-        }
+        let percent = |busy_us: fn(&Reading) -> u64| {
+            let windows = self.edges.iter().zip(self.edges.iter().skip(1));
+            let mut all = Vec::from_iter(windows.map(|(start, end)| {
+                let analysed_us = (end.effort.steps - start.effort.steps) * self.step_us;
+                100 * (busy_us(end) - busy_us(start)) * shards as u64 / analysed_us
+            }));
+            all.sort_unstable();
+            all.get(all.len().saturating_sub(1) / 2).copied()
+        };
+        Some(Usage {
+            workers_percent: percent(|reading| reading.effort.busy_us)? / self.threads,
+            link_percent: percent(|reading| reading.link_busy_us)?,
+        })
     }
 }
 
@@ -96,6 +92,20 @@ mod tests {
                 Some(Usage { workers_percent: 25, link_percent: 50 })
             );
         }
+    }
+
+    #[test]
+    fn two_dear_batches_in_five_do_not_show_but_three_do() {
+        let (mut meter, mut effort) = (UsageMeter::new(2 * SECOND, 1), Effort::default());
+        let percents = [0, 1, 1, 1, 2, 2, 2].map(|busy_s| {
+            effort = Effort { steps: effort.steps + 1, busy_us: effort.busy_us + busy_s * SECOND };
+            meter.read(
+                Reading { at: SteadyTime::from_micros(effort.steps * 2 * SECOND), effort, link_busy_us: 0 },
+                1,
+            );
+            meter.usage(1).map_or(0, |usage| usage.workers_percent)
+        });
+        assert_eq!(percents, [0, 50, 50, 50, 50, 50, 100]);
     }
 
     #[test]
