@@ -76,3 +76,18 @@ These are `bench` at half its scale with 48 shards, side by side.
 | One worker, as a bound on keeping shards to their threads | the allocator 1.9 ns | |
 
 With all that was kept, at b3cf9404, the nodes took 78 and 87 ns, against 84 and 94 beside them.
+
+## Against 80ce08a3
+Packets per CPU-second at d6cac6ad, agents included, with seed 6107. The machine was overloaded, and several runs fell behind and sent again, so their bytes and memory say nothing.
+
+| traffic | ratio | required | how |
+|---|--:|--:|---|
+| `bench` | **1.34, 1.28, 1.23** | 1.4 | alternately; the nodes took 87, 80 and 92 ns, against 103, 92 and 101 |
+| `bench`; with AVX2 alone | **1.24, 1.30; 1.22, 1.26** | 1.4 | side by side, as are the rest |
+| `scale=0.005,packets=60` | **1.13** | 1.3 | |
+| `scale=0.003,packets=10` | **0.99** | 1 | the nodes took 354 ns, against 320 |
+| `lone-syns,pps=300k` | **0.98** | 1 | |
+| `nat,pps=500k` | 1.13 | 1 | |
+| one elephant | 1.52 | 1 | |
+
+An earlier run with `packets=10` ended without a result, and its message was not kept. Four more with that seed passed their checks, one of them on a single core.
