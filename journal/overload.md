@@ -64,6 +64,11 @@ The links followed an unloaded twin's, at two thirds of its rate, with 14 taps. 
 - `sampled_pct` was within two points of the true share of packets in every finished minute.
 - With 3.5 Mbit/s into each node, two taps still starve the copies: 0.4 MB takes over the 10 s that a store may, and nothing is committed or paused. That limit should not run while bytes move.
 
+## The fault test
+`overload` limits each tap's rate to each node. Four versions with `tbf` were too narrow for TCP to share, and fenced nodes or gave taps up.
+It pauses 47 of 96 shards, restarts the leader, and sees all return. **It passes every check but `Status`:** that counted no late record, and the sink showed 93,000.
+A backlog on a narrow link holds the tap's watermark back, and with it the deadline. The checker starts deadlines when a batch is sealed. That is the likely cause, and it was not traced.
+
 ## What the simulator showed
 - One large batch looked like a failed return, at a load of 0.3. A slip must now last 4 s.
 - With a few thousand packets a second, traffic swings by a fifth from minute to minute, and the settled share was 0.35 to 0.53. With 60,000 it was 0.54 and 0.56. The test therefore charges each step alike.

@@ -55,6 +55,8 @@ pub enum Note {
     Outage { from_us: u64, until_us: u64 },
     /// Both copies of some shards were lost, and then abandoned.
     StateLost { from_us: u64, until_us: u64 },
+    /// The nodes could not carry all the traffic, and had caught up by `until_us`. Shards may be paused from `from_us` on.
+    Overload { from_us: u64, until_us: u64 },
     /// The nodes had too little memory for the traffic.
     MemoryShort,
     /// The traffic has connections that fall silent for longer than the idle timeout, and then go on.

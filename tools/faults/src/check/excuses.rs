@@ -8,6 +8,7 @@ use crosstap_agent::history::Event;
 use crosstap_packet::TapId;
 use crosstap_slice::Grid;
 use crosstap_timing::SECOND;
+use crosstap_timing::spans::Spans;
 use crosstap_verify::Wait;
 
 use super::timing::CATCH_UP_US;
@@ -37,6 +38,10 @@ pub struct Excuses {
     /// The shards that `status` showed as unreadable. No other may lose its state.
     pub unreadable_shards: HashSet<u16>,
     pub memory_short: bool,
+    /// For each shard that `status` showed as paused under overload, the capture time that it may have refused.
+    pub pauses: BTreeMap<u16, Spans>,
+    /// A node's full link passes for slow taps.
+    slowed: Vec<(TapId, Range<u64>)>,
 }
 
 /// A time in which the cluster could not hear a running tap, or only far too late.
@@ -95,6 +100,13 @@ impl Excuses {
                 Note::TapRetired { tap } => excuses.retired.push(id(tap)?),
                 Note::Outage { from_us, until_us } => excuses.outages.push(*from_us..*until_us),
                 Note::StateLost { from_us, until_us } => excuses.lost_state.push(widen(*from_us, *until_us)),
+                Note::Overload { from_us, until_us } => {
+                    excuses.outages.push(*from_us..*until_us);
+                    excuses
+                        .slowed
+                        .extend((0..evidence.profile.taps() as TapId).map(|tap| (tap, *from_us..*until_us)));
+                    excuses.pauses = pauses(evidence, *from_us);
+                }
                 Note::MemoryShort => excuses.memory_short = true,
             }
         }
@@ -118,7 +130,7 @@ impl Excuses {
             });
             Wait { tap, span_us, backlog_us: all_us.start - UNCOMMITTED_US..all_us.end + CATCH_UP_US }
         };
-        silences.chain(self.gaps.iter().cloned()).map(wait).collect()
+        silences.chain(self.gaps.iter().chain(&self.slowed).cloned()).map(wait).collect()
     }
 
     pub fn allows_gap(&self, tap: TapId, window: &Range<u64>) -> bool {
@@ -129,9 +141,25 @@ impl Excuses {
         self.gaps.iter().any(|(down, gap)| *down == tap && overlap(gap, window))
     }
 
+    pub fn was_paused(&self, shard: u16, window: &Range<u64>) -> bool {
+        self.pauses.get(&shard).is_some_and(|spans| spans.within(window.clone()).next().is_some())
+    }
+
     pub fn allows_lost_state(&self, shard: u16, window: &Range<u64>) -> bool {
         self.unreadable_shards.contains(&shard) && self.lost_state.iter().any(|lost| overlap(lost, window))
     }
+}
+
+/// A paused shard refuses all that is not committed, and goes on until its taps have heard of its return.
+fn pauses(evidence: &Evidence, from_us: u64) -> BTreeMap<u16, Spans> {
+    let mut pauses = BTreeMap::<_, Spans>::new();
+    for pair in evidence.samples.windows(2).filter(|pair| pair[0].wall_us >= from_us) {
+        let status = &pair[1].status;
+        for shard in status.shards - status.paused_shards..status.shards {
+            pauses.entry(shard).or_default().insert(pair[0].status.committed_us..pair[1].wall_us + RETURN_US);
+        }
+    }
+    pauses
 }
 
 /// From when all packets of a tap must be counted that was added by `added_us`. Its agent may start later than that.

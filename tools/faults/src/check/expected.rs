@@ -40,6 +40,8 @@ pub struct Expected {
     pub owed: HashMap<FlowKey, ExpectedSightings>,
     /// By shard and tap, in order: for each slice that lost packets, the time of one of them.
     pub lost_us: BTreeMap<(u16, TapId), Vec<u64>>,
+    /// The same for the slices that a paused shard refused.
+    pub paused_us: BTreeMap<(u16, TapId), Vec<u64>>,
     /// The records and summaries of the fault-free run.
     pub reference: Vec<Record>,
     pub summaries: Summaries,
@@ -58,6 +60,7 @@ impl Expected {
             schedule: evidence.schedule(),
             owed: HashMap::new(),
             lost_us: BTreeMap::new(),
+            paused_us: BTreeMap::new(),
             reference: Vec::new(),
             summaries: Summaries::default(),
             packet_times: PacketTimes::default(),
@@ -110,7 +113,9 @@ impl Expected {
             format!("{} has {count} packets, not {}", name(evidence, id), packets.len())
         });
         let is_complete = count == packets.len() && ack == Some(AckStatus::Counted);
-        let is_excused = || excuses.allows_gap(tap, &(step_us..step_us + evidence.step_us()));
+        let span_us = step_us..step_us + evidence.step_us();
+        let is_of_pause = ack == Some(AckStatus::Refused) && excuses.was_paused(shard, &span_us);
+        let is_excused = || is_of_pause || excuses.allows_gap(tap, &span_us);
         verdict.require(is_complete || is_excused(), Check::PartialHasCause, || {
             format!("{} was not acknowledged, though its tap was up: {sent:?}", name(evidence, id))
         });
@@ -118,7 +123,8 @@ impl Expected {
         let kept = if matches!(ack, None | Some(AckStatus::Counted)) { count.min(packets.len()) } else { 0 };
         let (lost, kept) = packets.split_at(packets.len() - kept);
         if let Some(packet) = lost.first() {
-            self.lost_us.entry((shard, tap)).or_default().push(packet.segment.time_us);
+            let times_us = if is_of_pause { &mut self.paused_us } else { &mut self.lost_us };
+            times_us.entry((shard, tap)).or_default().push(packet.segment.time_us);
         }
         for Packet { key, segment } in kept {
             if ack.is_some() {

@@ -140,6 +140,16 @@ impl Judge<'_> {
                 || format!("{} does not name tap {tap}, which lost packets", brief(self.evidence, record)),
             );
         }
+        let overlaps_pause =
+            self.expected.paused_us.range((shard, 0)..=(shard, TapId::MAX)).any(|(_, times_us)| {
+                times_us
+                    .get(times_us.partition_point(|&time_us| time_us < from_us))
+                    .is_some_and(|&us| us < until_us)
+            });
+        let is_marked = record.partial_reasons.contains(PartialReason::StateLost);
+        self.verdict.require(is_marked || !overlaps_pause, Check::GapIsMarked, || {
+            format!("{} does not say that its shard was paused", brief(self.evidence, record))
+        });
     }
 
     fn partial_has_cause(&mut self, record: &Record, exported: &[&Record], reference: &[&Record]) {
@@ -172,11 +182,17 @@ impl Judge<'_> {
                 PartialReason::AfterGap => {
                     let tries_us = earlier_tries_us(record, &self.expected.schedule);
                     let has_gap = excuses.gaps_us().any(|(_, gap)| overlap(&gap, &tries_us));
-                    (Check::PartialHasCause, has_gap || excuses.allows_lost_state(shard, &tries_us))
+                    (
+                        Check::PartialHasCause,
+                        has_gap
+                            || excuses.allows_lost_state(shard, &tries_us)
+                            || excuses.was_paused(shard, &tries_us),
+                    )
                 }
-                PartialReason::StateLost => {
-                    (Check::PartialHasCause, excuses.allows_lost_state(shard, &window))
-                }
+                PartialReason::StateLost => (
+                    Check::PartialHasCause,
+                    excuses.allows_lost_state(shard, &window) || excuses.was_paused(shard, &window),
+                ),
                 PartialReason::Evicted | PartialReason::AfterEviction => {
                     (Check::Evictions, excuses.memory_short)
                 }

@@ -22,8 +22,13 @@ pub fn check(
         return Ok(());
     }
     let records = || evidence.records.iter().map(|(record, _)| record);
-    let gaps_us: Vec<_> =
-        excuses.gaps_us().map(|(_, gap)| gap).chain(excuses.memory_short.then_some(0..u64::MAX)).collect();
+    let paused_us = excuses.pauses.values().flat_map(|spans| spans.within(0..u64::MAX));
+    let gaps_us: Vec<_> = excuses
+        .gaps_us()
+        .map(|(_, gap)| gap)
+        .chain(paused_us)
+        .chain(excuses.memory_short.then_some(0..u64::MAX))
+        .collect();
     let differences = match gaps_us.is_empty() {
         true => summaries.differences(&expected.summaries, &excuses.waits()),
         false => {

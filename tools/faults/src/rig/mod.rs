@@ -49,12 +49,15 @@ pub struct Setup {
     pub memory: &'static str,
     /// Each node gets a network namespace, and a data directory that is a small file system.
     pub isolated: bool,
+    /// Isolated hosts use Cubic, whatever the machine's congestion control is.
+    pub uses_cubic: bool,
     pub s3: bool,
     /// One more option for the last tap's agent. With `None` it is not declared, and does not run.
     pub last_tap: Option<&'static str>,
     /// Whether a whole site's share of the taps runs with the last tap.
     pub tap_site: bool,
     pub max_lag: Duration,
+    pub failure_timeout: Duration,
 }
 
 /// The binaries that a run starts.
@@ -84,7 +87,8 @@ impl Rig {
         fs::create_dir(dir).with_context(|| dir.display().to_string())?;
         fs::create_dir(dir.join(HISTORIES))?;
         let profile = profile.with(&format!("duration={}s{}", setup.seconds, setup.traffic))?;
-        let mut network = if setup.isolated { Network::routed()? } else { Network::Loopback(Vec::new()) };
+        let mut network =
+            if setup.isolated { Network::routed(setup.uses_cubic)? } else { Network::Loopback(Vec::new()) };
         network.add_host(TAPS)?;
         network.add_host(TAP)?;
         let s3 = setup.s3.then(|| S3Server::start().context("this needs SeaweedFS's `weed`")).transpose()?;
@@ -95,6 +99,7 @@ impl Rig {
         let mut config = Config {
             shards: SHARDS,
             max_lag: setup.max_lag,
+            failure_timeout: setup.failure_timeout,
             nodes: (0..setup.nodes).map(|at| node_entry(at, &mut network)).collect::<Result<_, _>>()?,
             taps: taps.map(|(name, site)| TapEntry { name, site }).collect(),
             ..Config::default()

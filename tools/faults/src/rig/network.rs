@@ -17,12 +17,12 @@ pub enum Network {
     /// With the nodes' ports, which stay reserved while a node is down.
     Loopback(Vec<TcpSocket>),
     /// This process is the router, and so reaches every host whatever is cut.
-    Routed { hosts: u8 },
+    Routed { hosts: u8, uses_cubic: bool },
 }
 
 impl Network {
     /// Needs namespaces of its own for network and mounts, as `unshare` makes them.
-    pub fn routed() -> anyhow::Result<Network> {
+    pub fn routed(uses_cubic: bool) -> anyhow::Result<Network> {
         let has_routes = fs::read_to_string("/proc/net/route")?.lines().count() > 1;
         ensure!(!has_routes, "this is not a fresh network namespace");
         shell("mount -t tmpfs run /run")?;
@@ -30,7 +30,7 @@ impl Network {
         fs::write("/proc/sys/net/ipv4/ip_forward", "1")?;
         shell("nft add table ip faults")?;
         shell("nft add chain ip faults cuts { type filter hook forward priority 0 ; }")?;
-        Ok(Network::Routed { hosts: 0 })
+        Ok(Network::Routed { hosts: 0, uses_cubic })
     }
 
     /// Returns an address at which the new host can listen.
@@ -42,7 +42,7 @@ impl Network {
                 ports.push(socket);
                 Ok(address.to_string())
             }
-            Network::Routed { hosts } => {
+            Network::Routed { hosts, uses_cubic } => {
                 *hosts += 1;
                 let (net, inside) = (format!("10.0.{hosts}"), format!("nsenter --net=/run/netns/{name}"));
                 shell(&format!("ip netns add {name}"))?;
@@ -51,7 +51,8 @@ impl Network {
                 shell(&format!("{inside} ip address add {net}.2/24 dev wire"))?;
                 shell(&format!("{inside} ip link set wire up"))?;
                 shell(&format!("{inside} ip link set lo up"))?;
-                shell(&format!("{inside} ip route add default via {net}.1"))?;
+                let control = if *uses_cubic { " congctl cubic" } else { "" };
+                shell(&format!("{inside} ip route add default via {net}.1{control}"))?;
                 Ok(format!("{net}.2:{PORT}"))
             }
         }
@@ -87,6 +88,11 @@ impl Network {
             format!("add rule ip faults cuts {way} to-{host} numgen random mod 100 < {percent} drop ; ")
         };
         self.filter(&["iifname", "oifname"].map(rule).concat())
+    }
+
+    /// Silently drops what one host sends to another beyond this rate.
+    pub fn police(&self, from: &str, to: &str, kib_s: u64) -> anyhow::Result<()> {
+        self.filter(&format!("add rule ip faults cuts iifname to-{from} oifname to-{to} limit rate over {kib_s} kbytes/second drop"))
     }
 
     /// Limits what a host sends, until [`widen`](Self::widen).

@@ -3,6 +3,7 @@
 mod disks;
 mod half_working;
 mod nodes;
+mod overload;
 mod partitions;
 mod series;
 mod settings;
@@ -13,7 +14,7 @@ mod taps;
 use std::time::Duration;
 
 use anyhow::Context;
-use crosstap_timing::DEFAULT_MAX_LAG_US;
+use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, DEFAULT_MAX_LAG_US};
 
 use crate::evidence::Note;
 use crate::rig::{ON_TIME, Rig, Setup};
@@ -30,10 +31,12 @@ const USUAL: Setup = Setup {
     nodes: 5,
     memory: "1GiB",
     isolated: false,
+    uses_cubic: false,
     s3: false,
     last_tap: Some(ON_TIME),
     tap_site: false,
     max_lag: Duration::from_micros(DEFAULT_MAX_LAG_US),
+    failure_timeout: Duration::from_micros(DEFAULT_FAILURE_TIMEOUT_US),
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
@@ -48,6 +51,19 @@ const SILENCES: Setup = Setup { traffic: ",silent=100,silence=50s", ..LONG };
 const SYN_BURST: Setup =
     Setup { nodes: 3, memory: "82MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
 const ONE_KEY_FLOOD: Setup = Setup { traffic: ",burst=2M,burst-at=22s,burst-for=8s,burst-keys=one", ..USUAL };
+/// The last tap's buffer holds about 90 s.
+const OVERLOAD: Setup = Setup {
+    seconds: overload::SECONDS,
+    traffic: overload::TRAFFIC,
+    nodes: 3,
+    memory: "256MiB",
+    last_tap: Some("--buffer=52MiB"),
+    max_lag: Duration::from_secs(60),
+    // On so narrow a link, one stream can stall for seconds.
+    failure_timeout: Duration::from_secs(4),
+    uses_cubic: true,
+    ..ISOLATED
+};
 
 pub struct Scenario {
     pub name: &'static str,
@@ -60,6 +76,7 @@ const fn scenario(name: &'static str, setup: Setup, script: fn(&mut Rig) -> anyh
 }
 
 pub const ALL: &[Scenario] = &[
+    scenario("overload", OVERLOAD, overload::narrow_links),
     scenario("series-leader", SERIES, |rig| series::play(rig, Leader)),
     scenario("series-follower", SERIES, |rig| series::play(rig, Follower)),
     scenario("series-member", SERIES, |rig| series::play(rig, Member)),
