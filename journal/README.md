@@ -58,6 +58,8 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Layouts for lanes](slice-layouts.md) | Numbered layouts of bit widths: 14% fewer bytes for 1.7 ns. A stream of bits was too slow. |
 | [Slice format 3](column-codec.md) | Lossless columns with trained codes. It replaces the earlier codec and its layouts. |
 | [Rows at the tap](rows-at-the-tap.md) | Rows of 32 bytes and a cache of directions, and why the speed targets are missed. |
+| [The tap, a second time](tap-speed.md) | One stream of bits, smaller chunks, and the designs that gained nothing. |
+| [Takeovers](takeovers.md) | Restarts and upgrades with no gap, and the frames that the kernel stamps twice. |
 | [Several cores](live-cores.md) | One feed with threads before and behind it, against fanout. |
 | [Reading files](reading-files.md) | Bookmarks and a cheaper first reading; the fixed costs of `demo`. |
 
@@ -83,6 +85,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Dead links](dead-links.md) | Name a link only when transfers to three receivers stop on it together. What handshakes as evidence cost, and what was deleted. |
 | [Fresh captures](fresh-captures.md) | What captures that nothing was tuned to broke, what was fixed, and what still fails. |
 | [Public captures](public-captures.md) | Each disagreement with tshark, and which side is right. |
+| [Needless marks under spraying](needless-marks-under-spraying.md) | The rules that failed the accuracy gate on new captures, and what replaced them. |
 | [Spans](spans.md) | Ordinary packets go many at a time, in place of the fast path. |
 
 ## One shard
@@ -136,6 +139,10 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Turns](turns.md) | A node calls on a few taps at a time. It replaces credit. |
 | [Commits in flight](commits-in-flight.md) | Four at once, in place of the ration; no staged upload. |
 | [Capacity](capacity.md) | Placement by how busy a node is, in place of load shedding; any thread takes any shard. |
+| [A flat profile](flat-profile.md) | Some twenty attempts at a node's processor time, and why the target is missed. |
+| [The cost of missing taps](cost-of-missing-taps.md) | Lone SYNs keep their short cut while taps are late or dead. |
+| [Overload](overload.md) | The order of drops, when shards pause, and copies before slices. |
+| [Certificates](certificates.md) | Revocation by successor, spread on links, and expiry by several clocks. |
 | [Idle links and many nodes](idle-links-and-many-nodes.md) | What an idle link costs, and runs with up to 200 nodes. |
 
 ## Export
@@ -160,6 +167,9 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [The next questions](next-questions.md) | Percentiles, victims, autonomous systems, plain words and the login proxy. |
 | [An operator's trial](operator-trial.md) | Alerts, console and reports against real TCP, and thirty healthy minutes. |
 | [Digests](digests.md) | A week's report reads merged hours and days. |
+| [Look-ups](look-ups.md) | Bloom filters, page indexes and a quick printer, each with its cost. |
+| [Retention](retention.md) | Age by counted minutes, and marks that tell expired from missing. |
+| [Shipping](shipping.md) | The cursor, exactly once in ClickHouse, Kafka's client, and pseudonyms. |
 
 ## Testing the whole
 
@@ -172,6 +182,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Looser checks](looser-checks.md) | Four checks, narrowed to what a run's evidence shows. |
 | [Site cut](site-cut.md) | An independent check on separate machines: nothing is lost, but waiting makes records late. |
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache. |
+| [Full load with turns](full-load-with-turns.md) | Every run of 0.7.0 on separate machines, and what each led to. |
 | [Bursts and hot spots](bursts-and-hot-spots.md) | Keep freed memory only while the budget has room; results of a SYN burst, a NAT and one 40 Gb/s connection. |
 
 ## Results in full

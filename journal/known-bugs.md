@@ -8,13 +8,16 @@ Worst first.
 
 | | |
 |---|---|
-| In a cluster of two, the voter does not wait for the other node. After a power cut on an old disk it can lose or double what was acknowledged since, unless the other's log is copied to it | [promises](promise-check-of-0.7.0.md) |
+| With a single voter, a lost or rolled-back disk loses the last commits that no other node had noted | [seats](seats-in-the-log.md) |
 | A sink that is swapped for a copy under all nodes, without `move-sink`, is accepted. A restored `founding-ticket` founds again if the sink shows no marks. An old sink that no node could write to still vouches for an only voter's old disk | [the sink](stated-sink.md) |
 | Loss behind a proxy that raises the TTL is booked between the taps if only one direction passes both, or in a short connection whose taps' clocks are 120 ms apart | [TTLs](changing-ttls.md) |
 | A handover after loss or reordering can count as retransmissions. A sampled mirror adds about one to ten uploads. Sprayed layers stay unmarked if no tap lacks 6 kB | [TTLs](changing-ttls.md) |
 | Retransmissions so early that they pass for reordering can make sprayed taps with offset clocks seem in series. A scripted case counts 15,400 of 18,000 bytes, unmarked | [lookalikes](lookalikes.md) |
-| The accuracy gate against 0.6.0 fails 3 of 180 cells on new captures: the error in `bytes` grows by 13% on the unaltered ones, and more records are `ambiguous` under spraying | [accuracy](../docs/accuracy.md#against-the-last-release) |
+| On new captures that nothing was tuned to, the accuracy gate against 0.6.0 failed 7 of 180 cells. Two are since mended, four are one connection each, and the error in `bytes` behind a mirror grows by 10.4% | [accuracy](../docs/accuracy.md#against-the-last-release) |
 | A live tap's clock error that is longer than `idle-timeout` marks nothing. Nor does one that begins and ends while taps in series never pause | [clocks](connections-that-contradict-clocks.md) |
+| The kernel stamps a host's own TCP on a veth once for each ring. In an upgrade that changes the wire, such a frame on a batch's line could count twice or never, unmarked. Reasoned, not seen | [takeovers](takeovers.md) |
+| Under overload, one node can stay behind for good, so that only 34 to 42% of the records were whole and punctual in one run of two. On links of a few Mb/s, commits stall and nothing is paused | [overload](overload.md) |
+| Shards pause when the taps' buffers are half full, so also for an overload that would just have fitted. A search in ClickHouse does not mention pauses | [overload](overload.md) |
 | Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
 | A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
 | When memory is short, a failover takes over 4 s on an overloaded machine. `evict-and-kill` then fails | [commits](commits-in-flight.md) |
@@ -25,12 +28,10 @@ Worst first.
 | A live agent that is stopped while its rings fill loses a few hundred frames. The batches are marked | [several cores](live-cores.md) |
 | A report of over three hours misses a late summary until the leader has checked that digest again | [digests](digests.md) |
 | Drop counts are lost without a mark if the sink is away for over an hour and the leader changes | [summaries](figures-in-summaries.md) |
-| After a tap's gap of tens of seconds, its rows stay short of whole for long, and the alerts for handshakes, RTT and asymmetry are silent there. Not traced | [alerts](traffic-alerts.md) |
 | A real connection of over 100,000 packets a second that passes a bound counts as a flood. A storm of repeats in an old connection does not for a long time | [floods](flood-on-one-key.md) |
 | A busy named tunnel that ends for good keeps its tap dark until its next frame, or the agent's restart | [tunnels](bugs/s5-forged-tunnels.md) |
 | Recordings that are resumed across the upgrade from 0.6.0 can give needless `after_gap` marks | [promises](promise-check-of-0.7.0.md) |
 | With two nodes, a voter that restarts between the edit of its file and `move-sink` exits. Put the old sink back in the file | [promises](promise-check-of-0.7.0.md) |
-| `tools/sim/planted-bugs.sh` fails: no seed of 300 catches "one node may give up a tap", though three unit tests do | [review](review-of-0.7.0.md) |
 
 ## Seen once, or suspected
 
@@ -42,6 +43,8 @@ No test shows these.
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | In one overloaded run, reports were 4 packets short of the records. Not traced | [promises](promise-check-of-0.7.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
+| In two starved runs of the test of links, the dark tap behind a dead link had no gap. Not traced | [CI](failed-ci-runs.md) |
+| One `bench --packets 10` on an overloaded machine gave no result. Its log was lost, and four more passed | [profile](flat-profile.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
 
 ## Limits that are not counted as bugs
@@ -49,6 +52,7 @@ No test shows these.
 | | |
 |---|---|
 | Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
+| A record gives its taps in path order only where something was lost between them | [trial](operator-trial.md) |
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
 | With a store that takes 3 s a request, a node's restart made 200 to 730 of 10,035 records late. That is two faults at once | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
 | An earlier run's empty capture that is fed after the next run has begun counts for that one. The two look the same | [empty captures](bugs/empty-capture-again.md) |
