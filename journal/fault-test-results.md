@@ -2,6 +2,11 @@
 
 [`tools/faults`](../tools/faults/README.md) has the method. The last check comes first, and then the earlier runs.
 
+## 0.7.0
+
+At 65bbd4ad, the whole suite ran once with `--jobs 36` on 32 cores, ahead of other work, in under seven minutes. **All 103 scenarios passed**, with 1,389 M packets and 17.5 M records.
+That build has the four `takeover` scenarios, but not yet the one with paused shards. [A check from outside](promise-check-of-takeovers-and-pauses.md) covers both.
+
 ## 0.4.0
 
 On the same machine. No limit, workload or seed was changed, and no packet was lost or counted twice.
