@@ -83,4 +83,4 @@ All have several records in the fault-free run, and the whole ones that remain a
 | Retention went by the leader's file, so one node with an old, shorter period could delete records | Fixed in ffacec72 |
 | `ship --once` exited with 0 when a signal left files undelivered | Fixed in ee16edbf |
 | Every look-up read all summaries of its range, to find pauses | Fixed in 061cd6e2 |
-| A look-up learns of a pause only from summaries, so it cannot name one whose summaries have expired or are damaged | Read before 061cd6e2, and not run |
+| A look-up said nothing of a pause whose summaries had expired or were damaged | Fixed in 990c18e7 |
