@@ -182,6 +182,7 @@ Entries also keep the words of their time: the [glossary](../docs/glossary.md) h
 | [Looser checks](looser-checks.md) | Four checks, narrowed to what a run's evidence shows. |
 | [Site cut](site-cut.md) | An independent check on separate machines: nothing is lost, but waiting makes records late. |
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache. |
+| [Promises with takeovers and pauses](promise-check-of-takeovers-and-pauses.md) | An independent check of 65bbd4ad. |
 | [Full load with turns](full-load-with-turns.md) | Every run of 0.7.0 on separate machines, and what each led to. |
 | [Bursts and hot spots](bursts-and-hot-spots.md) | Keep freed memory only while the budget has room; results of a SYN burst, a NAT and one 40 Gb/s connection. |
 

@@ -30,3 +30,91 @@ Those runs found slow copies of record files, and too slow a catching up. Seven 
 They could not settle the stripes, since with seven nodes a pack of deltas is as large as a record file. So 21 nodes run once more, half of them with each number of stripes.
 
 The last question is the promise itself: does 934cf2f0 hold full load on 21 nodes three times, and 70% through a site's cut and its loss?
+It did not, and 65bbd4ad was then asked the same.
+
+## Machines and method
+
+Virtual AMD EPYC machines of 8 cores on shared hosts, in seven sites on a line, with round trips of 10 to 40 ms. Their tunnels take about one of the cores, and TCP was BBR.
+Each set of machines was of one generation. The host took 0.2 to 0.4 cores from the median machine, and at times 2 to 4 from a few. That, more than anything, decides a single run.
+
+[`scripts/load`](../scripts/load/README.md) ran `syn-burst,packets=288` with a new seed each time, one tap 3 s late, and `--memory 8GiB`. Faults came 30 to 40 s into the burst.
+A leader was cut off and lost power, and started again 25 to 30 s later. The sink had no part in a site that was cut. Runs marked * were stopped without reading the sink back, so their figures are from `status`.
+In the others the counters balanced exactly and the sample was true. No run fenced a healthy node or paused a shard.
+
+"Lost" stands for a site whose taps are dead, so their watermarks stop and later deadlines begin when they are given up. The agents in fact ran on, cut off, to be asked afterwards what had been acknowledged.
+For a site that is only cut off for that long, the same records would be later: 39.1 s in the last such run.
+
+## Seven nodes
+
+Load is a survivor's share of what each of 20 has at full load. 78% is what each of 18 has at 70%.
+
+| machines | code | load | fault | worst delay, s | late records |
+|---|---|--:|---|--:|--:|
+| Zen 4 | 44bf654f | 75% | the leader; one node on four cores from the start | 23.5 | 0 |
+| | | 75% | the leader; one node on four cores from then | 21.9 | 0 |
+| | | 75% | cut | 31.1 | 17,658 |
+| | | 75% | lost | 33.4 | 4.3 M |
+| | | 75% | lost; only profiled | | |
+| Zen 5 | A: shards stay while their node gains ground | 78% | cut* | 30.2 | 0.8 M |
+| | A, and workers at a lower priority | | cut* | 30.0 | 0.8 M |
+| | A, and 4 senders for 12 | | cut* | 32.9 | 3.9 M |
+| | B: A, and foresight | | cut* | 28.4 | 0 |
+| | B | | lost* | 29.8 | 0 |
+| | B, and 24 senders | | cut* | 27.5 | 0 |
+| | B, and a queue of 2 GB | | cut* | 28.7 | 0 |
+| | B, and workers at a lower priority | | cut* | 27.8 | 0 |
+| | B, with `--memory 1760MiB` | 90% | a power loss* | 33.1 | 0.3 M |
+| Zen 4, much stolen | C: B, a stock of slices and 16 stripes | 78% | cut* | 28.2 | 0 |
+| | C without the stock | | cut* | 38.8 | 10.9 M |
+| | C without foresight, with 4 stripes | | cut* | 29.0 | 0 |
+| | C | | lost* | 37.0 | 13.5 M |
+
+The last four trailed by 7 to 13 s before their faults, so they compare badly. The run with little memory had room for a fifth of the half-open connections, which is too few even without the burst.
+
+## 21 nodes
+
+From the second set on, the nodes were the three machines of each site's eight that did most in 12 s of compressing. The Zen 3 set could not generate full load, so we began the next with one site, to see its processor.
+
+| machines | code | load | fault | length | worst delay, s | late records |
+|---|---|--:|---|--:|---|--:|
+| Zen 5 | B | 100% | the leader* | 100 s | 27.6; 29.6 at the feeds' end | 0 |
+| | | 70% | cut* | 106 s | 38.3 | 28 M |
+| Zen 5 | 708957f8 | 100% | the leader* | 100 s | 27.0; 29.5 at the end | 0 |
+| | | 70% | cut* | 109 s | 33.7 | 2.6 M |
+| Zen 3, without AVX-512 | 934cf2f0 | 100% | the leader* | stopped at 92 s | 37.5 | 35 M |
+| Zen 5 | **65bbd4ad** | 100% | the leader | 300 s | 28.7 in the first 250 s; then 44.5 | 145 M |
+| | | 70% | cut | 125 s | **29.7** | **0** |
+| | | 70% | lost | 125 s | **28.7** | **0** |
+| | | 100% | the leader | 300 s | 27.7 in the first 250 s; then 30.4 | 158,404 |
+
+**Neither run of five minutes passed.** Both kept the deadline through the leader's death, but not the 27 s that leave a margin. Then, after about 240 s, one tap machine lost 3 to 4 cores to its host, a different one each time.
+Its generators fell up to 18 s and 12 s behind. The judge counts from the tap that is meant to be late, hence those late records. `status` counts from the slowest tap, as the promise does, and had none: 28.7 and 29.4 s at worst.
+22.9 M and 0.3 M records were `tap_behind`. Each run counted 262 G packets once, in 1.25 G records.
+
+A packet took 77 and 80 ns at the nodes, and 4.0 B on the wire. The median node used 3.3 cores and received 230 MB/s, and the largest was 5.1 GB resident.
+On Zen 3 a packet took 118 ns, the workers were 70% busy before the fault, and the taps fell 13 s behind. The two runs at 70% did not cut off the leader's site.
+
+## What was changed
+
+- **Foresight.** Catching up is bound by the processor, at 1.3 to 1.6 times real time, and a commit then takes 3 to 6 s to reach the sink. But a record was held until 25 s, although a busy node could not possibly close it by then.
+  It now goes up to 4 s sooner. Without it three cuts of three were late, and with it none of four.
+- **A stock of slices.** The wait for a tap is idle time, so the other taps' backlog is fetched then. For the first 10 s afterwards a node received 110 to 160 MB/s in place of 200 to 300, and had 6.3 cores in place of 5.9.
+- **Void copies are cancelled.** Two nodes that came back sent 115 and 203 MB to one peer each, for 5 s. Not measured alone.
+- **[Lone SYNs keep their short cut](cost-of-missing-taps.md)** while taps are missing.
+- **Record files of 10 MB,** each to another peer. An upload's median fell from about 0.5 s to 0.26 s. A commit's copies still take 1 s, so the limit is probably what the sender's tunnel can take.
+- **Capacity.** Making commits was left out of a node's load, so one that read 55% was nearly full. Busy workers are now held to a fifth above the median. On Zen 3 that rated over half of the nodes down,
+  since every fifth batch costs double, so the load is now the median of five. That reacts about 4 s later. These three were not measured alone.
+
+## What failed
+
+- **16 stripes.** In one run, half of the nodes had them. A record file's copy took 0.98 s against 1.00 s. [The patch](experiments/sixteen-stripes.patch).
+- **Four senders,** which the simulator had favoured. Copies were twice as quick, but the nodes got too few slices, and had not caught up when the run ended. 24 were no worse than 12.
+- **A lower priority for workers** made no difference beyond the noise.
+- **Keeping shards for as long as a node gains ground** (476dc1d9). It was meant for the 17,658 late records, which were in shards that moved. On 21 nodes it kept the slowest nodes from being relieved, and was taken out.
+
+## Still open
+
+- The worst records after a leader's death are those of single shards, which were moving or on a node that already trailed. A move costs 3 to 6 s, and the repair of copies begins in the middle of such moves.
+- In the last run the new leader was elected twice, a second apart. That was not traced.
+- The test needs more tap machines, so that one can lose half its cores.
+- A site's cut or loss at full load, and a kill with a quarter of the burst's memory. The slow node was not tried again after the changes to capacity.

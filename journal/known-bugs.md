@@ -31,6 +31,8 @@ Worst first.
 | A real connection of over 100,000 packets a second that passes a bound counts as a flood. A storm of repeats in an old connection does not for a long time | [floods](flood-on-one-key.md) |
 | A busy named tunnel that ends for good keeps its tap dark until its next frame, or the agent's restart | [tunnels](bugs/s5-forged-tunnels.md) |
 | Recordings that are resumed across the upgrade from 0.6.0 can give needless `after_gap` marks | [promises](promise-check-of-0.7.0.md) |
+| Just after a drain, `retire-node` can say "drain it first" while another node is paused. A repeat works | [promises](promise-check-of-takeovers-and-pauses.md) |
+| With too little memory for the burst, a node's death at 90% of full load made records 3 s late | [full load](full-load-with-turns.md) |
 | With two nodes, a voter that restarts between the edit of its file and `move-sink` exits. Put the old sink back in the file | [promises](promise-check-of-0.7.0.md) |
 
 ## Seen once, or suspected

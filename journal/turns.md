@@ -54,7 +54,7 @@ use `--pps 120000 --packets 1500 --usable-kib 6144`.
 The last row's links are wider, since headroom is a multiple of a build's own traffic.
 
 A simulated copy has one stream where a real one has up to four, so a real large copy's share of the link is nearer to that with 4 turns. Only real links can settle the number.
-If copies are slow there, lower it first.
+[They did](full-load-with-turns.md#what-failed): four are too few.
 
 With links a fifth too narrow for 96 s (`none --headroom 0.8`), the worst delay was 74 to 93 s with the limit and 70 to 78 s without. Two seeds of five had partial records either way, which we did not trace.
 
