@@ -66,8 +66,26 @@ The links followed an unloaded twin's, at two thirds of its rate, with 14 taps. 
 
 ## The fault test
 `overload` limits each tap's rate to each node. Four versions with `tbf` were too narrow for TCP to share, and fenced nodes or gave taps up.
-It pauses 47 of 96 shards, restarts the leader, and sees all return. **It passes every check but `Status`:** that counted no late record, and the sink showed 93,000.
-A backlog on a narrow link holds the tap's watermark back, and with it the deadline. The checker starts deadlines when a batch is sealed. That is the likely cause, and it was not traced.
+It pauses 47 of 96 shards, restarts the leader, and sees all return.
+
+**Its first run failed `Status`,** which counted no late record. In the sink, 93,324 came over 31 s after their batch, and one 70 s after its last packet.
+Deadlines waited for the watermark, and the taps had held that back by up to 51 s, as they do for a backlog on a narrow link. No record came over 28 s after the watermark.
+
+That rule was meant for a tap's own link. But a tap only sees that its turn is slow, and with few taps nobody has to wait for a turn. So a node's full link was charged to the taps too.
+We narrowed the nodes' links to 1/1.3 of their traffic for 80 s, once for each row. The sink's range is for 31 and 28 s, since files' times were read in whole seconds.
+
+| deadlines begin | taps | late in `status` | late in the sink | worst delay in `status` | in the sink |
+|---|--:|--:|--:|--:|--:|
+| with the watermark | 14 | 348,126 | 278,951 to 357,381 | 46 s | 46 s |
+| with the watermark | 2 | **155,466** | 204,220 to 225,288 | **55 s** | 64 s |
+| with the sealing | 2 | 210,293 | 191,668 to 217,193 | 64 s | 64 s |
+
+Late records are now counted from the sealing, whatever the watermark does. The price is that `status` also counts those that only a tap's own link delayed, although the promise of 30 s excuses them.
+Early exports and give-ups still go by the watermark. By the sealing, every open record would be due at once under a backlog of 25 s.
+The scenario then passed with its checks unchanged, and counted 87,838 late records.
+
+**Still open.** With two taps, a node's full link still passes for slow taps there: 92,000 and 105,000 records were partial, and none with 14 taps.
+And commits are said to trail only if they trail the taps' watermarks. When all of those are held back, `status` gives no such warning, even 53 s behind the clock.
 
 ## What the simulator showed
 - One large batch looked like a failed return, at a load of 0.3. A slip must now last 4 s.

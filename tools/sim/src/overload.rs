@@ -288,3 +288,44 @@ fn overload_pauses_nothing_while_it_can_wait_in_recordings_or_in_large_buffers()
         run.finish();
     }
 }
+
+/// Lets `slow_down` build a backlog for a minute. `status` must count the records that come over 30 s after their batch.
+fn counts_late_records(slow_down: impl FnOnce(&mut Run)) {
+    let setup = setup(STEADY_S + 80, 130, |scenario| scenario.tuning.max_lag_us = 60 * SECOND);
+    let run = &mut Run::start(&setup);
+    slow_down(run);
+    run.until(STEADY_S + 60);
+    run.load(Limit::Processor, 0.0);
+    run.world.run().unwrap();
+
+    let (world, mut delays_us) = (&run.world, Vec::new());
+    for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        decode_records(bytes.clone(), &mut Labels::default(), |record| {
+            let sealed_us = world.scenario.layout.ceil(record.last_seen_us + 1);
+            delays_us.push(world.capture_time_us(*arrived_us).saturating_sub(sealed_us));
+        })
+        .unwrap();
+    }
+    let [surely, maybe] =
+        [31, 29].map(|seconds| delays_us.iter().filter(|&&us| us > seconds * SECOND).count() as u64);
+    let counted = world.raft.cluster.totals.late_records;
+    assert!(surely > 0, "the backlog is too short");
+    assert!((surely..=maybe).contains(&counted), "status counts {counted} of {surely} to {maybe} records");
+}
+
+#[test]
+fn records_that_wait_for_overloaded_nodes_count_as_late() {
+    for limit in [Limit::Processor, Limit::Links] {
+        counts_late_records(|run| run.load(limit, 1.5));
+    }
+}
+
+/// The taps' watermarks trail as far as the backlog.
+#[test]
+fn records_that_wait_for_narrow_taps_count_as_late() {
+    counts_late_records(|run| {
+        let (at_us, for_us) = (run.world.now_us, 60 * SECOND);
+        (0..TAPS)
+            .for_each(|tap| run.world.begin(Fault { at_us, for_us, kind: Kind::TapNarrow, node: None, tap }));
+    });
+}

@@ -11,11 +11,23 @@ use crate::state::{ClusterState, Tap};
 
 const GIVE_UPS_KEPT: usize = 64;
 
+/// When a tap is taken to be done with a batch. The two differ by the backlog on a narrow link.
+#[derive(Clone, Copy)]
+pub(super) enum Release {
+    /// Late records are counted from here. A tap cannot tell whether its own link is full or the node's, so a backlog
+    /// that holds its watermark back may be the cluster's fault.
+    Sealed,
+    /// Early exports go by the watermark. Under a long backlog they would otherwise cut every open connection at once.
+    Passed,
+}
+
 #[derive(Default)]
 pub(super) struct Holds {
     /// The capture time in which the cluster waits for the tap. `None` for a recording, which starts no deadline.
     live_us: Option<Range<u64>>,
     seals: Seals,
+    /// The same batches, dated by when the watermark passed them.
+    passes: Seals,
     /// Whether the input has ended with the last of them.
     has_ended: bool,
     /// The incarnation of the last feed that told of a batch.
@@ -55,18 +67,20 @@ impl Holds {
             self.began_us = *first.ends_us.start();
             // Its predecessor's clock may have been ahead.
             self.seals.forget_after(self.began_us);
+            self.passes.forget_after(self.began_us);
             let passed_us = if tap.incarnation > 1 { cluster.highest_position_us() } else { 0 };
             self.untold_us = self.seals.end_us()..passed_us.min(self.began_us);
         }
         let linked_us = now - *self.linked_at.get_or_insert(now);
         for Seal { ends_us, age_us } in std::mem::take(&mut beat.seals).into_iter().take(SEALS_KEPT) {
             let mut age_us = age_us.saturating_add(transit_us);
+            self.seals.add(Seal { ends_us: ends_us.clone(), age_us }, now);
             // On a narrow link the watermark trails the batches. But it does not wait for a link that is down.
             if age_us <= linked_us {
                 age_us = age_us
                     .min(self.unpassed_since_us(ends_us.end().saturating_sub(1), now).unwrap_or(age_us));
             }
-            self.seals.add(Seal { ends_us, age_us }, now);
+            self.passes.add(Seal { ends_us, age_us }, now);
         }
         self.has_ended = beat.end.is_some_and(|end| end.until_us == beat.watermark_us);
         self.last = Some((beat.watermark_us, now, transit_us));
@@ -106,6 +120,7 @@ impl Holds {
     /// have held that up at all. `guess_us` stands for what this node has neither seen nor been told.
     pub fn released_since_us(
         &self,
+        release: Release,
         seen_us: u64,
         step_end_us: u64,
         guess_us: u64,
@@ -115,8 +130,12 @@ impl Holds {
         // With its last batch it has passed all later time.
         let last_us =
             if self.has_ended { seen_us.min(self.seals.end_us().saturating_sub(1)) } else { seen_us };
+        let batches = match release {
+            Release::Sealed => &self.seals,
+            Release::Passed => &self.passes,
+        };
         let passed_us =
-            self.seals.age_us(last_us, step_end_us, now).filter(|_| !self.untold_us.contains(&last_us));
+            batches.age_us(last_us, step_end_us, now).filter(|_| !self.untold_us.contains(&last_us));
         let give_up = self.give_ups.iter().rfind(|give_up| give_up.span_us.contains(&seen_us));
         let given_up_us = give_up.map(|give_up| give_up.at.map_or(guess_us, |at| guess_us.min(now - at)));
         let known_us = passed_us.max(given_up_us);

@@ -24,7 +24,7 @@ use crosstap_timing::{
     DEFAULT_IDLE_TIMEOUT_US, EXPORT_ALLOWANCE_US, HEARTBEAT_US, LINK_TIMEOUT_US, LONG_WAIT_US,
     PROMPT_CLOSE_US, RECONNECT_US, RUN_ON_US, SECOND, SILENT_US, SteadyTime,
 };
-use holds::Holds;
+use holds::{Holds, Release};
 use transit::Transit;
 
 /// A review adds at most one pass, so these cover over an hour.
@@ -346,13 +346,13 @@ impl LagTracker {
         if is_witnessed || self.taps.iter().any(|lag| last_seen_us < lag.holds.began_us) {
             delay_us
         } else {
-            delay_us.min(self.released_since_us(last_seen_us, delay_us, now))
+            delay_us.min(self.released_since_us(Release::Passed, last_seen_us, delay_us, now))
         }
     }
 
-    /// How long ago all taps are known to have sealed `seen_us`. Zero if any has not told.
+    /// How long ago all taps are known to have sealed `seen_us`, less any backlog on a narrow link. Zero if any has not told.
     pub fn sealed_since_us(&self, seen_us: u64, now: SteadyTime) -> u64 {
-        self.released_since_us(seen_us, 0, now)
+        self.released_since_us(Release::Passed, seen_us, 0, now)
     }
 
     /// The time from the pass at `index` until `at`. If nobody saw it come, it is worked back to `sent_us`.
@@ -367,7 +367,7 @@ impl LagTracker {
         (at + earlier_us).saturating_since(observation.at)
     }
 
-    /// When a record's deadline began, by the wall clock: once every live tap's watermark had passed its last packet,
+    /// When a record's deadline began, by the wall clock: once every live tap had sealed its last packet's batch,
     /// heard or not, or the cluster had gone on without that tap.
     pub fn start_us(&self, last_seen_us: u64, now: BothClocks) -> u64 {
         let end_us = self.batch_end_us(last_seen_us);
@@ -379,14 +379,21 @@ impl LagTracker {
             self.held_us.range(..=(last_seen_us, u64::MAX)).map(|&(_, start_us)| start_us).max();
         let most_us = now.wall_us.saturating_sub(held_until_us.unwrap_or(0));
         let guess_us = heard_us.max(usual_us.unwrap_or(0)).min(most_us);
-        now.wall_us.saturating_sub(self.released_since_us(last_seen_us, guess_us, now.steady))
+        now.wall_us.saturating_sub(self.released_since_us(
+            Release::Sealed,
+            last_seen_us,
+            guess_us,
+            now.steady,
+        ))
     }
 
     /// How long ago the last tap ceased to hold up `seen_us`.
-    fn released_since_us(&self, seen_us: u64, guess_us: u64, now: SteadyTime) -> u64 {
+    fn released_since_us(&self, release: Release, seen_us: u64, guess_us: u64, now: SteadyTime) -> u64 {
         let end_us = self.batch_end_us(seen_us);
-        let ages_us =
-            self.taps.iter().filter_map(|lag| lag.holds.released_since_us(seen_us, end_us, guess_us, now));
+        let ages_us = self
+            .taps
+            .iter()
+            .filter_map(|lag| lag.holds.released_since_us(release, seen_us, end_us, guess_us, now));
         ages_us.min().unwrap_or(guess_us)
     }
 

@@ -558,7 +558,7 @@ fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_rest
 }
 
 #[test]
-fn on_a_narrow_link_a_deadline_waits_for_the_watermark() {
+fn on_a_narrow_link_the_backlog_counts_as_delay_and_early_exports_wait_for_the_watermark() {
     let mut node = Listener::new();
     let end_us = node.present_us() + SECOND;
     for _ in 0..9 {
@@ -567,7 +567,8 @@ fn on_a_narrow_link_a_deadline_waits_for_the_watermark() {
     }
     node.hear(end_us - SECOND, Vec::new());
     node.hear(end_us, vec![seal(end_us, 8 * SECOND)]);
-    assert_eq!(node.counted_us(end_us - 1), 0);
+    assert_eq!(node.counted_us(end_us - 1), 8 * SECOND);
+    assert_eq!(node.lags.sealed_since_us(end_us - 1, node.now), 0);
 }
 
 #[test]
@@ -580,6 +581,7 @@ fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it()
         node.hear(end_us - HEARTBEAT_US, Vec::new());
         node.hear(end_us, vec![seal(end_us, 24 * SECOND)]);
         assert_eq!(node.counted_us(end_us - 1), 24 * SECOND);
+        assert_eq!(node.lags.sealed_since_us(end_us - 1, node.now), 24 * SECOND);
     }
 }
 
