@@ -115,3 +115,15 @@ In the last row, wire bytes fell from 6.91 to 3.91, and commit bytes from 1.51 t
 
 At 07fc9968 on six cores of a busy machine, agents took 63 ns and nodes 97. Why the idle machine is slower was not traced. There the first touch of memory was 10 ns in the agents' process.
 Earlier, a node's threads other than workers took 21 ns. [Rows](rows-at-the-tap.md), [the codec](column-codec.md) and [spans](spans.md) have the stages' profiles and attempts.
+
+## After the second pass over taps and nodes
+
+`bench` on an idle machine of 32 cores, in turn with 80ce08a3. M packets per CPU-second:
+
+| | seed | 80ce08a3 | this | ratio of medians |
+|---|--:|---|---|--:|
+| 90b0ac18 | 55813 | 4.10, 4.44, 4.29 | 5.22, 5.32, 4.47 | 1.22 |
+| 705d4859 | 30477 | 4.94, 4.80, 4.69 | 5.56, 5.22, 5.57 | 1.16 |
+
+The host held the processors back for 8 and 11 s in the third pair, and under 0.4 s in all other runs. **So the gains that a busy machine showed do not show on an idle one.**
+At 705d4859 agents took 73 to 78 ns for 90 to 93, and nodes 106 to 114 for 110 to 123. A connection was 422 to 448 B resident, for 485 to 497.
