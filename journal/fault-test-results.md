@@ -4,6 +4,9 @@
 
 ## 0.7.0
 
+At 82064674, the whole suite ran once with `--jobs 36` on 32 cores, beside four other clusters, in 8.4 minutes. **All 104 scenarios passed**, with 1,469 M packets and 17.8 M records.
+The new one is `overload`, which pauses shards. It had 92,030 late records, the worst after 69.2 s, and spooled 25.5 M packets.
+
 At 65bbd4ad, the whole suite ran once with `--jobs 36` on 32 cores, ahead of other work, in under seven minutes. **All 103 scenarios passed**, with 1,389 M packets and 17.5 M records.
 That build has the four `takeover` scenarios, but not yet the one with paused shards. [A check from outside](promise-check-of-takeovers-and-pauses.md) covers both.
 

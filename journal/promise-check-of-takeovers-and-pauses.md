@@ -56,12 +56,30 @@ In `pause`, `retransmitted_pct` was 0.703 for a true 0.707, and `asymmetric_pct`
    Repeated at once, it succeeded. The refusal is safe, but its advice misleads.
 
 **`status` counted fewer late records than the check on narrow links**: 339,783 for 343,199 in `pause`, and 162,648 for 165,307 in `small`. The check dates a deadline from the seal, and the promise lets a narrow link hold it back.
-That fits, but was not traced. In the other runs the counts were equal.
+That fits, but was not traced. In the other runs the counts were equal, as they are on narrow links [at 82064674](#again-at-82064674).
 
 Seventeen records with only `after_gap` differ from the fault-free ones. Each continues an earlier attempt, as that reason allows. In four runs, 1 to 25 endpoint pairs lack packets and have no mark other than `after_gap`.
 All have several records in the fault-free run, and the whole ones that remain are right.
 
 **Not checked** besides: live interfaces, S3, clocks, delay or loss on links, and a real power cut.
+
+## Again at 82064674
+
+That commit counts late records from the sealing. Each run was made once. `small` kept its seed, and `uplinks` is new. **`status` and the check counted the same late records in all four.**
+
+| Run | What happened | Packets owed = exported | Result |
+|---|---|--:|---|
+| `stalled` | 50 takeovers, 7 rotations, 35 node faults, five stalls | 13,633,589 | ok; none late; 26.3 s |
+| `blackout` | As above | 6,285,922 | ok; none late or partial; 21.9 s |
+| `small` | As above | 57,290,546 | Exact; 149,839 late. **No shard was paused in the 240 s of overload, but 42 were just after it**, and 4.7 M packets were refused |
+| `uplinks` | Two taps, whose own links carried two thirds of their rate for 120 s | 35,691,994 | 90,271 late; 63.3 s. Records were not compared: the script declared a wrong tap for the fault-free run |
+
+`/health/data` was polled in `uplinks`, and in two runs of 85 s with two taps and narrow links to the nodes. It gave 503 once commits were 12 to 13 s behind the clock, and kept to that.
+Its figure goes by the watermarks, and said 30 s for 57 in `uplinks`. These runs did not reproduce [the case with no warning](overload.md#the-fault-test), and the commit does not change that rule.
+
+By reading, no check is looser. The reversed unit test is still exact, and keeps its old zero for the time that early exports use. Turns, placement and the timing of commits are untouched.
+The deadlines that commits store can be earlier, and so can the report of a published file. The stored least lag can be smaller, which may date a `retire-tap` later: the safe side.
+A tap's own narrow link can now make records overdue, which fails `/health/data` and can fire the critical `CrosstapRecordsOverdue`.
 
 ## Trials of the scripts, on earlier builds
 
