@@ -18,6 +18,7 @@ Worst first.
 | The kernel stamps a host's own TCP on a veth once for each ring. In an upgrade that changes the wire, such a frame on a batch's line could count twice or never, unmarked. Reasoned, not seen | [takeovers](takeovers.md) |
 | Under overload, one node can stay behind for good, so that only 34 to 42% of the records were whole and punctual in one run of two. On links of a few Mb/s, commits stall and nothing is paused | [overload](overload.md) |
 | With two taps, a node's full link passes for slow taps, which makes records partial. The warning that commits trail is silent while every tap's watermark is held back | [overload](overload.md) |
+| After an overload that stalled all commits, shards can be paused just as it ends. One run spooled 4.7 M packets so | [promises](promise-check-of-takeovers-and-pauses.md) |
 | Shards pause when the taps' buffers are half full, so also for an overload that would just have fitted. A search in ClickHouse does not mention pauses | [overload](overload.md) |
 | Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
 | A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
