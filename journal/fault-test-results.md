@@ -460,4 +460,4 @@ Single scenarios had failed on overloaded cores before: see [commits](commits-in
 An independent reading of the changes to the simulator and the fault test found no assertion or limit loosened. It noted that scheduling has changed, so pinned seeds may no longer reach
 their bugs, and that the guard in `marks.rs` is easier to meet with 48 seeds than with 12. `planted-bugs.sh` has not been run since its files moved.
 
-10,000 simulator seeds from 12,600,000 passed at 65bbd4ad.
+10,000 simulator seeds from 12,600,000 passed at 65bbd4ad, and as many from 12,700,000 at 82064674.

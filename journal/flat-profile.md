@@ -91,3 +91,5 @@ Packets per CPU-second at d6cac6ad, agents included, with seed 6107. The machine
 | one elephant | 1.52 | 1 | |
 
 An earlier run with `packets=10` ended without a result, and its message was not kept. Four more with that seed passed their checks, one of them on a single core.
+
+`scripts/same-records.py --cluster` gives the same answers for all 268 inputs at 82064674 as at a9674cc4 with the seven earlier changes to the nodes' speed reverted.
