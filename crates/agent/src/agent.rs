@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
-use crosstap_clock::wall_us;
 use crosstap_config::{Config, Identity};
+use crosstap_host::clock::wall_us;
 use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
 use crosstap_protocol::tap_buffer::{Capacity, MAX_SLICE_BYTES, TapBuffer};
@@ -99,7 +99,7 @@ impl Agent {
         let mut buffer = TapBuffer::new(hello, nodes.collect(), options.capacity);
         if options.take_over.is_some() {
             ensure!(hello.live, "--take-over needs a live source; a recording resumes without it");
-            buffer.hold(crosstap_clock::id().host);
+            buffer.hold(crosstap_host::clock::id().host);
         }
         let hold_file = (buffer.is_holding() && options.spool_bytes > 0)
             .then(|| HoldFile::create(&options.spool_dir, HoldNote::of(name, hello.feed, &buffer)))
@@ -219,7 +219,7 @@ impl<'a> Supervisor<'a> {
         let Some(before_takeover) = self.before_takeover else { return };
         let (shared, state) = (self.shared, self.shared.state.lock());
         let note = HoldNote::of(&shared.name, shared.hello.feed, &state.buffer);
-        let is_time = !state.closing && state.buffer.may_take_over(crosstap_clock::steady());
+        let is_time = !state.closing && state.buffer.may_take_over(crosstap_host::clock::steady());
         drop(state);
         if is_time {
             tracing::info!(tap = shared.name, "taking the tap over");

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use crosstap_clock::wall_us;
+use crosstap_host::clock::wall_us;
 use crosstap_protocol::messages::{Hello, TapCounters};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_slice::Batch;

@@ -169,7 +169,7 @@ async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Noti
 }
 
 fn until_heartbeat(shared: &Shared, node: usize) -> Duration {
-    let (due, now) = (shared.state.lock().buffer.next_heartbeat(node), crosstap_clock::steady());
-    let wall_us = crosstap_clock::wall_us();
+    let (due, now) = (shared.state.lock().buffer.next_heartbeat(node), crosstap_host::clock::steady());
+    let wall_us = crosstap_host::clock::wall_us();
     Duration::from_micros((wall_us + due.saturating_since(now) + 1).next_multiple_of(WAKE_GRID_US) - wall_us)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crosstap_clock::{steady, wall_us};
+use crosstap_host::clock::{steady, wall_us};
 use crosstap_protocol::clock::{ClusterClock, Guess, Reading};
 use crosstap_protocol::messages::{Hello, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
@@ -131,7 +131,7 @@ impl Shared {
     ) -> Shared {
         let state = State {
             buffer,
-            clock: ClusterClock::new(crosstap_clock::id(), max_skew_us, crosstap_clock::now()),
+            clock: ClusterClock::new(crosstap_host::clock::id(), max_skew_us, crosstap_host::clock::now()),
             guess: None,
             has_guessed_wrong: false,
             incompatible_nodes: BTreeSet::new(),
@@ -164,14 +164,14 @@ impl Shared {
     /// Blocks the source until the cluster's clock is known.
     pub fn wait_for_clocks(&self) -> Result<Reading, Closed> {
         self.wait_until(|state| state.clock.is_known())?;
-        Ok(self.state.lock().clock.read_or_guess(crosstap_clock::now()))
+        Ok(self.state.lock().clock.read_or_guess(crosstap_host::clock::now()))
     }
 
     /// Reads the clocks for a capture that cannot wait for the cluster's. Its batches stay in the buffer until that
     /// is known, since a watermark that a wrong clock has set could never be taken back.
     pub fn start_guessing(&self) -> Reading {
         let state = &mut *self.state.lock();
-        let clocks = state.clock.read_or_guess(crosstap_clock::now());
+        let clocks = state.clock.read_or_guess(crosstap_host::clock::now());
         state.buffer.is_provisional = !state.clock.is_known();
         state.guess = state.buffer.is_provisional.then(|| Guess::new(&clocks, self.max_skew_us));
         clocks
@@ -184,7 +184,7 @@ impl Shared {
     }
 
     fn review_guess(&self, state: &mut State) -> Reading {
-        let clocks = state.clock.read_or_guess(crosstap_clock::now());
+        let clocks = state.clock.read_or_guess(crosstap_host::clock::now());
         let Some(guess) = &mut state.guess else { return clocks };
         if !guess.holds(&clocks) {
             (*guess, state.has_guessed_wrong) = (Guess::new(&clocks, self.max_skew_us), true);
@@ -254,7 +254,7 @@ impl Shared {
     pub fn poll_transmit(&self, node: usize) -> Option<ToNode> {
         let state = &mut *self.state.lock();
         let mut message = state.buffer.poll_transmit(node, steady())?;
-        state.clock.stamp(&mut message, crosstap_clock::now);
+        state.clock.stamp(&mut message, crosstap_host::clock::now);
         Some(message)
     }
 
@@ -267,7 +267,7 @@ impl Shared {
         }
         if let ToTap::Clocks(clocks) = &message {
             wakes = !state.clock.is_known();
-            state.clock.handle_clocks(node, clocks, transit_us, crosstap_clock::now());
+            state.clock.handle_clocks(node, clocks, transit_us, crosstap_host::clock::now());
             self.review_guess(state);
         }
         if let ToTap::Welcome { max_lag_us, .. } = message {

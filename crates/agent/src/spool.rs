@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use crosstap_clock::wall_us;
+use crosstap_host::clock::wall_us;
 use crosstap_protocol::messages::SpoolState;
 use crosstap_slice::{Batch, Slice, tap_of_spool};
 

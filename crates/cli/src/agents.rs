@@ -54,7 +54,7 @@ impl AgentArgs {
         taps: Vec<(String, Source)>,
         stop: Arc<AtomicBool>,
     ) -> anyhow::Result<Fleet> {
-        let share_bytes = crosstap_memory::default_budget_bytes()? / 2 / taps.len().max(1) as u64;
+        let share_bytes = crosstap_host::memory::default_budget_bytes()? / 2 / taps.len().max(1) as u64;
         ensure!(self.buffer.is_none_or(|size| size.0 > 0), "--buffer must be more than zero");
         let default = Capacity::for_max_lag(config.max_lag.as_micros() as u64, share_bytes);
         let options = Options {
@@ -88,7 +88,7 @@ pub fn open_inputs(
 /// [`open_inputs`] for a cluster, which takes no spools.
 pub fn open_captures(arguments: &[OsString], config: &Config) -> anyhow::Result<Grouped> {
     let threads = std::thread::available_parallelism()?.get();
-    let memory_bytes = crosstap_memory::default_budget_bytes()?;
+    let memory_bytes = crosstap_host::memory::default_budget_bytes()?;
     let grouped = open_inputs(arguments, config.max_skew, threads, memory_bytes, Arc::default())?;
     if let Some(spool) = grouped.inputs().spooled.values().flatten().next() {
         bail!("{} is a spool, which only `crosstap analyze` reads", spool.display());
@@ -111,7 +111,7 @@ pub fn entries(files: &Grouped) -> anyhow::Result<Vec<TapEntry>> {
 pub fn record(files: Grouped, config: &Config) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
     let entries = entries(&files)?;
     if entries.len() >= MANY_TAPS {
-        crosstap_memory::use_huge_pages(false)?;
+        crosstap_host::memory::use_huge_pages(false)?;
     }
     Ok(entries.into_iter().zip(Recording::aligned(files, config)?).collect())
 }

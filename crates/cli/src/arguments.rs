@@ -38,10 +38,10 @@ impl LocalMemory {
 #[derive(clap::Args)]
 pub struct Timeouts {
     /// A record closes after this much silence [default: 18s]
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration)]
     pub idle_timeout: Option<Duration>,
     /// For this much longer a silent connection is known again if it goes on; 0 turns that off [default: 10m]
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration)]
     pub resume_window: Option<Duration>,
 }
 

@@ -83,7 +83,7 @@ enum Command {
 }
 
 pub fn main() -> ExitCode {
-    crosstap_panic::abort_unless_contained(log::flush);
+    crosstap_host::panic::abort_unless_contained(log::flush);
     let result = run(Cli::parse());
     log::flush();
     match result {

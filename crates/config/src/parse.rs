@@ -202,8 +202,7 @@ fn duration(
     range: RangeInclusive<Duration>,
 ) -> Result<Duration, Fault> {
     let Some(value) = value else { return Ok(default) };
-    let Some(duration) =
-        value.get_ref().as_str().and_then(|text| crosstap_duration::parse_duration(text).ok())
+    let Some(duration) = value.get_ref().as_str().and_then(|text| crosstap_timing::parse_duration(text).ok())
     else {
         let advice = "give a number and a unit in quotes, such as \"250ms\" or \"18s\"";
         return Err(Fault::at(value, key, format!("{} is not a duration: {advice}", value.get_ref())));

@@ -80,7 +80,7 @@ async fn describe_sink(
     let latest_us = latest_minute_us(&api.sink).await?;
     let reached_us =
         OptionFuture::from(latest_us.map(|minute_us| reached_us(&api.sink, minute_us))).await.transpose()?;
-    let now_us = crosstap_clock::wall_us();
+    let now_us = crosstap_host::clock::wall_us();
     let Shown { minutes, finished } = asked.resolve(latest_us, now_us)?;
     let text = |time_us: u64| Value::Time(time_us as i64);
     let span = |minutes: Range<u64>| json!({ "from": text(minutes.start * MINUTE_US), "to": text(minutes.end * MINUTE_US) });

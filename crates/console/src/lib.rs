@@ -102,6 +102,6 @@ impl Console {
 
     /// Serves until the future is dropped.
     pub async fn serve(self) -> Infallible {
-        crosstap_http::serve(self.listener, self.router).await
+        crosstap_host::http::serve(self.listener, self.router).await
     }
 }

@@ -18,7 +18,7 @@ pub struct Period {
     #[command(flatten)]
     time: TimeRange,
     /// Its length, if it has no `from`.
-    #[arg(long, default_value = "1h", value_parser = crosstap_duration::parse_duration)]
+    #[arg(long, default_value = "1h", value_parser = crosstap_timing::parse_duration)]
     range: Duration,
 }
 

@@ -62,7 +62,7 @@ impl Footer {
         let (before, thrift) =
             split_thrift(tail).ok_or_else(|| FormatError::damaged("it has no Parquet footer"))?;
         let checksums = before.strip_suffix(MAGIC).map(|before| verify(tail, before)).transpose()?;
-        let metadata = crosstap_panic::contain(|| ParquetMetaDataReader::decode_metadata(thrift));
+        let metadata = crosstap_host::panic::contain(|| ParquetMetaDataReader::decode_metadata(thrift));
         let footer = Footer {
             metadata: metadata.map_err(FormatError::Damaged)??,
             checksums,

@@ -124,7 +124,7 @@ impl LocalCluster {
         let count = config.nodes.len();
         let memory_bytes = match launch.memory_bytes.or(config.memory) {
             Some(bytes) => bytes,
-            None => crosstap_memory::default_budget_bytes()? / count as u64,
+            None => crosstap_host::memory::default_budget_bytes()? / count as u64,
         };
         let workers = launch.workers.unwrap_or(std::thread::available_parallelism()?.get().div_ceil(count));
         let start_node = |NodeEntry { name, .. }: &NodeEntry| {

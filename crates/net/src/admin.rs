@@ -304,7 +304,7 @@ mod tests {
     use std::io::{Error, ErrorKind};
 
     use crosstap_config::TapEntry;
-    use crosstap_names::Names;
+    use crosstap_host::names::Names;
 
     use super::*;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use crosstap_config::{Certificate, Config, Credentials, Identity, NODE_SERVER_NAME, revocations_path};
-use crosstap_names::Names;
+use crosstap_host::names::Names;
 use crosstap_protocol::certificates::CertificateStatus;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;

@@ -75,7 +75,8 @@ pub async fn serve(
                 Request::Store(stripe) => {
                     let turn = stores.clone().acquire_owned().await?;
                     let frame = receive_pack(&mut reader, &note_arriving).await?;
-                    let whole = joiner.lock().unwrap().add(&peer, stripe, frame, crosstap_clock::steady());
+                    let whole =
+                        joiner.lock().unwrap().add(&peer, stripe, frame, crosstap_host::clock::steady());
                     tokio::spawn(async move {
                         let _turn = turn;
                         keep(whole?, &disk, &peer).await.then(|| pack::encode(&[]))
@@ -104,13 +105,13 @@ pub async fn serve(
 }
 
 async fn receive_pack(reader: &mut Reader, note_arriving: impl Fn(u64)) -> anyhow::Result<Bytes> {
-    let began = crosstap_clock::steady();
+    let began = crosstap_host::clock::steady();
     loop {
         let before_bytes = reader.partial_bytes();
         match timeout(Duration::from_micros(COPY_NOTICE_US), reader.recv(MAX_PACK_BYTES)).await {
             Ok(frame) => return frame?.context("a pack file is missing"),
             Err(_) if reader.partial_bytes() > before_bytes => {
-                note_arriving(crosstap_clock::steady() - began)
+                note_arriving(crosstap_host::clock::steady() - began)
             }
             Err(_) => {}
         }

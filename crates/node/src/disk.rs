@@ -95,7 +95,7 @@ impl Disk {
         T: Send + 'static,
         F: FnOnce(&Store) -> T + Send + 'static,
     {
-        (!queue.is_hung(crosstap_clock::steady())).then(|| self.run(queue, work)).into()
+        (!queue.is_hung(crosstap_host::clock::steady())).then(|| self.run(queue, work)).into()
     }
 
     /// Queues the work at once. It is done whether or not its result is awaited.
@@ -122,7 +122,7 @@ fn start_threads(name: &str, count: usize) -> io::Result<Queue> {
         let next = move || lock(&jobs).recv().ok();
         let serve = move || {
             for job in std::iter::from_fn(next) {
-                *lock(&hung_at[index]) = Some(crosstap_clock::steady() + HUNG_US);
+                *lock(&hung_at[index]) = Some(crosstap_host::clock::steady() + HUNG_US);
                 job();
                 *lock(&hung_at[index]) = None;
             }
@@ -148,7 +148,7 @@ mod tests {
         let hang = |gate: Arc<Barrier>| disk.run(&disk.writes, move |_| _ = (gate.wait(), gate.wait()));
         let hung: Vec<_> = (0..WRITES_AT_ONCE).map(|_| hang(gate.clone())).collect();
         gate.wait();
-        let now = crosstap_clock::steady();
+        let now = crosstap_host::clock::steady();
         assert!(disk.writes.is_hung(now + HUNG_US) && !disk.reads.is_hung(now + HUNG_US));
 
         disk.writes.hung_at.iter().for_each(|at| *lock(at) = Some(SteadyTime::ZERO));

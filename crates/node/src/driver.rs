@@ -77,7 +77,7 @@ impl Driver {
             tokio::select! {
                 Some(event) = events.recv() => self.handle_event(event),
                 _ = ticks.tick() => {
-                    let sample = self.clock.sample(crosstap_clock::now());
+                    let sample = self.clock.sample(crosstap_host::clock::now());
                     self.handle(Input::Clock(sample));
                     self.handle(Input::Tick);
                     dark_taps.keep(self.node.dark_taps(), &self.services.disk);
@@ -132,7 +132,7 @@ impl Driver {
     }
 
     fn handle(&mut self, input: Input) {
-        self.node.handle(crosstap_clock::steady(), input);
+        self.node.handle(crosstap_host::clock::steady(), input);
         let mut garbage = Vec::new();
         while let Some(output) = self.node.poll() {
             match output {

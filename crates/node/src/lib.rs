@@ -98,7 +98,8 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let in_data_dir = || format!("cannot use the data directory {}", data_dir.display());
     let _lock = data_dir::lock(data_dir).with_context(in_data_dir)?;
     let tuning = setup::tuning(&options)?;
-    crosstap_memory::limit_spare_memory(tuning.memory_bytes).context("cannot watch the memory in use")?;
+    crosstap_host::memory::limit_spare_memory(tuning.memory_bytes)
+        .context("cannot watch the memory in use")?;
     let (node, events) = Handle::new();
     let sink = NodeSink::open(&config.sink, name, credentials.hash_key(), data_dir, node.clone())?;
     let address = options.listen.as_ref().unwrap_or(&entry.address);
@@ -218,11 +219,11 @@ async fn join_and_serve(
             tuning,
             options.groups.clone(),
             rand::random(),
-            crosstap_clock::steady(),
+            crosstap_host::clock::steady(),
         ),
         data_dir: options.data_dir.clone(),
 
-        clock: HostClock::new(crosstap_clock::id(), crosstap_clock::now()),
+        clock: HostClock::new(crosstap_host::clock::id(), crosstap_host::clock::now()),
         services,
         peers: Peers::new(tls.clone()),
         witnesses: Peers::new(tls.clone()),

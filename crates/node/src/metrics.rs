@@ -57,7 +57,10 @@ pub async fn start(
         .route("/metrics", get(metrics))
         .route("/health", get(health))
         .route("/health/data", get(data_health));
-    tokio::spawn(crosstap_http::serve(listener, router.with_state(Source { node, readiness, sink, tls })));
+    tokio::spawn(crosstap_host::http::serve(
+        listener,
+        router.with_state(Source { node, readiness, sink, tls }),
+    ));
     Ok(())
 }
 

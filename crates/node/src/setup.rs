@@ -43,7 +43,7 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
     let config = &options.config;
     let memory_bytes = match options.memory_bytes.or(config.memory) {
         Some(bytes) => bytes,
-        None => crosstap_memory::default_budget_bytes()
+        None => crosstap_host::memory::default_budget_bytes()
             .context("cannot tell how much memory there is; set --memory")?,
     };
     let cores = std::thread::available_parallelism()?.get();

@@ -121,7 +121,7 @@ impl Shared {
             } else if std::mem::replace(&mut shrinkages, state.shrinkages) < state.shrinkages {
                 self.unlock(state);
                 // By itself the allocator returns memory only while it is busy, which it may not be after a burst.
-                crosstap_memory::return_spare_memory();
+                crosstap_host::memory::return_spare_memory();
                 self.lock()
             } else if let Some(task) = state.workers.next_task() {
                 self.unlock(state);

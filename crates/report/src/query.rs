@@ -92,7 +92,7 @@ pub struct Query {
     #[arg(long)]
     pub established: bool,
     /// Add each row's main figures from so much earlier, such as 1d or 7d. Needs --from
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration)]
     pub compare: Option<Duration>,
     /// Only the first N rows
     #[arg(long, value_name = "N")]

@@ -4,8 +4,8 @@ use std::ops::{Range, RangeInclusive};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use chrono::{DateTime, NaiveDateTime};
-use crosstap_duration::{DurationError, parse_duration};
 use crosstap_export::layout::{MINUTE_US, minute_of};
+use crosstap_timing::{DurationError, parse_duration};
 
 /// A range of time, in microseconds since the Unix epoch.
 #[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize, serde::Deserialize)]

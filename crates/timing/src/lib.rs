@@ -1,9 +1,13 @@
 //! The time constants that depend on each other, in microseconds. Each relation between them is asserted at
 //! compile time, with its reason. A constant that stands alone stays beside its use.
 
+mod now;
+mod parse;
 pub mod spans;
 mod steady;
 
+pub use now::{ClockId, Now};
+pub use parse::{DurationError, parse_duration};
 pub use steady::SteadyTime;
 
 pub const MILLISECOND: u64 = 1_000;

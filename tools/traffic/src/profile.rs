@@ -258,7 +258,7 @@ fn share(text: &str, most_percent: f64) -> Result<f64, String> {
 }
 
 fn span(text: &str, least: &str, most: &str) -> Result<Duration, String> {
-    let parse = |text| crosstap_duration::parse_duration(text).ok();
+    let parse = |text| crosstap_timing::parse_duration(text).ok();
     let span = parse(text).filter(|&span| (parse(least)..=parse(most)).contains(&Some(span)));
     let span = span.ok_or(format!("a duration from {least} to {most}"))?;
     Ok(Duration::from_micros(span.as_micros() as u64))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crosstap_capture::{Interface, InterfaceOptions, Round};
-use crosstap_clock::wall_us;
+use crosstap_host::clock::wall_us;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
 
@@ -146,7 +146,7 @@ impl LiveFeed {
     fn report_position(&mut self) {
         let ahead_us = {
             let clock = &mut self.shared.state.lock().clock;
-            clock.read(crosstap_clock::now()).and_then(|clocks| clock.position_ahead_us(&clocks))
+            clock.read(crosstap_host::clock::now()).and_then(|clocks| clock.position_ahead_us(&clocks))
         };
         if !std::mem::replace(&mut self.said_cluster_is_ahead, ahead_us.is_some())
             && let Some(ahead_us) = ahead_us

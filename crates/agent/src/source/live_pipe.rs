@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_capture::{Notice, Origin, Repair};
-use crosstap_clock::wall_us;
+use crosstap_host::clock::wall_us;
 use crosstap_packet::Frame;
 use parking_lot::Mutex;
 

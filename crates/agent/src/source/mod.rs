@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use crew::Crew;
 use crosstap_capture::{Interface, InterfaceOptions};
-use crosstap_clock::wall_us;
+use crosstap_host::clock::wall_us;
 use crosstap_inputs::{CapturedTap, Pipe, is_pipe};
 use crosstap_protocol::ids::{new_feed, with_steps};
 use crosstap_slice::{Feed, Grid, Sharding, StepRoom};

@@ -193,7 +193,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn parse_micros(text: &str) -> anyhow::Result<u64> {
-    let duration = crosstap_duration::parse_duration(text)?;
+    let duration = crosstap_timing::parse_duration(text)?;
     ensure!(duration.subsec_nanos() % 1000 == 0, "it must be a whole number of microseconds");
     Ok(duration.as_micros() as u64)
 }

@@ -73,7 +73,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let groups =
         crosstap_node::AddressLists::new(args.prefix_groups.clone(), args.autonomous_systems.clone())
             .load()?;
-    crosstap_memory::limit_spare_memory(settings.memory_bytes as u64)
+    crosstap_host::memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
     let max_skew = Duration::from_micros(settings.rules.max_skew_us);
     let stop_pipes = Arc::<AtomicBool>::default();
@@ -135,7 +135,7 @@ impl Args {
             "--max-skew {skew_text} must be shorter than --idle-timeout {idle_text}, or skew would split connections"
         );
         let memory_bytes =
-            self.memory.map_or_else(crosstap_memory::default_budget_bytes, |size| Ok(size.0))?;
+            self.memory.map_or_else(crosstap_host::memory::default_budget_bytes, |size| Ok(size.0))?;
         Ok(Settings {
             rules: Rules {
                 idle_timeout_us: idle_timeout.as_micros() as u64,

@@ -30,7 +30,7 @@ pub struct Args {
     #[arg(required = true)]
     notes: Vec<PathBuf>,
     /// The longest that it will take from now until the new nodes are ready
-    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = crosstap_duration::parse_duration)]
+    #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = crosstap_timing::parse_duration)]
     downtime: Duration,
 }
 

@@ -37,7 +37,7 @@ pub struct Args {
     // without a sign. Give it on a large sink whose connections are known to be short. See
     // journal/one-row-for-a-connection.md.
     /// Seek pieces no further than this outside the time range, to read less [default: the whole sink]
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, requires = "joined")]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration, requires = "joined")]
     margin: Option<Duration>,
     // Spares a look-up of one connection the notes on other shards' pauses. Off, since it needs the cluster's
     // credentials. Give it when a connection is not found. The gain was not measured. See journal/overload.md.

@@ -42,7 +42,7 @@ pub struct Args {
     // Bounds the table's size. Off, since it deletes records, and would drop those of an old capture at once. Give it
     // for a live cluster. See journal/shipping.md.
     /// Let ClickHouse delete records at this age, such as 7d [default: as the table has it, at first for ever]
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration)]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration)]
     keep: Option<Duration>,
     #[command(flatten)]
     pseudonyms: PseudonymArgs,

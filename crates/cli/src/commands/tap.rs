@@ -57,7 +57,7 @@ pub struct Args {
     #[arg(long)]
     live: bool,
     /// Deliver generated traffic this much late
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, conflicts_with_all = ["read", "interface"])]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration, conflicts_with_all = ["read", "interface"])]
     lag: Option<Duration>,
     /// Kernel memory for the interface's capture rings [default: 256MiB]
     #[arg(long, value_name = "SIZE", conflicts_with_all = ["read", "generate"])]
@@ -203,7 +203,7 @@ impl Args {
 /// In microseconds.
 fn parse_offset(text: &str) -> anyhow::Result<i64> {
     let (sign, span) = text.strip_prefix('-').map_or((1, text), |span| (-1, span));
-    Ok(sign * i64::try_from(crosstap_duration::parse_duration(span)?.as_micros())?)
+    Ok(sign * i64::try_from(crosstap_timing::parse_duration(span)?.as_micros())?)
 }
 
 /// The places in `names` of every name and range in `wanted`.

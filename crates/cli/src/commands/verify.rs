@@ -31,10 +31,10 @@ pub struct Args {
     #[arg(long, value_name = "N", conflicts_with = "equals")]
     sample: Option<NonZeroU64>,
     /// The run's idle timeout: a silence this long may split a connection [default: 18s]
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, conflicts_with_all = ["equals", "extract"])]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration, conflicts_with_all = ["equals", "extract"])]
     idle_timeout: Option<Duration>,
     /// The run's resume window: after a shorter silence, a connection must be known again [default: 10m]
-    #[arg(long, value_name = "DURATION", value_parser = crosstap_duration::parse_duration, conflicts_with_all = ["equals", "extract"])]
+    #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration, conflicts_with_all = ["equals", "extract"])]
     resume_window: Option<Duration>,
     // Lets a run with outages pass. Off, since it also excuses connections that are missing altogether. Turn
     // it on only if a feed had a gap. The gain was not measured. See journal/bugs/verify-gaps-false-alarm.md.

@@ -210,6 +210,6 @@ mod tests {
         let (ref mut fetcher, ref mut cx, objects) = fetching();
         let (own, _) = asked_after(SECOND - 1, fetcher, cx);
         fetcher.handle_fetched(cx, own[0], Some(objects[0].clone()));
-        assert_eq!(asked_after(SECOND - 1, fetcher, cx).1, []);
+        assert_eq!(asked_after(SECOND - 1, fetcher, cx).1, [0u16; 0]);
     }
 }

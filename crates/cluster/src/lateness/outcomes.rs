@@ -210,10 +210,10 @@ mod tests {
 
     #[test]
     fn old_losses_a_late_tap_an_idle_cluster_and_a_replay_are_no_trouble() {
-        assert_eq!(troubled(|s| Second { lost: 9, evictions: 9, files: s..s + 3, ..live(s) }), []);
-        assert_eq!(troubled(|s| Second { committed: 92 + s, ..live(s) }), []);
-        assert_eq!(troubled(|_| Second { committed: 100, sent: 100, ..Second::default() }), []);
-        assert_eq!(troubled(|s| Second { committed: s / 3, sent: 9000, ..Second::default() }), []);
+        assert_eq!(troubled(|s| Second { lost: 9, evictions: 9, files: s..s + 3, ..live(s) }), [0u64; 0]);
+        assert_eq!(troubled(|s| Second { committed: 92 + s, ..live(s) }), [0u64; 0]);
+        assert_eq!(troubled(|_| Second { committed: 100, sent: 100, ..Second::default() }), [0u64; 0]);
+        assert_eq!(troubled(|s| Second { committed: s / 3, sent: 9000, ..Second::default() }), [0u64; 0]);
     }
 
     #[test]
@@ -228,8 +228,11 @@ mod tests {
     #[test]
     fn a_live_taps_gaps_show_but_not_the_time_before_its_start_or_a_recordings() {
         assert_eq!(troubled(|s| Second { gaps: s.clamp(9, 20), ..live(s) }), Vec::from_iter(10..30));
-        assert_eq!(troubled(|s| Second { gaps: s.min(5), ..live(s) }), []);
-        assert_eq!(troubled(|s| Second { gaps: s, committed: s, sent: 9000, ..Second::default() }), []);
+        assert_eq!(troubled(|s| Second { gaps: s.min(5), ..live(s) }), [0u64; 0]);
+        assert_eq!(
+            troubled(|s| Second { gaps: s, committed: s, sent: 9000, ..Second::default() }),
+            [0u64; 0]
+        );
     }
 
     #[test]
@@ -250,7 +253,7 @@ mod tests {
                 _ => live(s),
             })
         };
-        assert_eq!(committing_from(24), []);
+        assert_eq!(committing_from(24), [0u64; 0]);
         assert_eq!(committing_from(40), Vec::from_iter(30..40));
     }
 

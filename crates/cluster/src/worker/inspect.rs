@@ -97,7 +97,7 @@ impl Inspection {
     /// Shows `inspector` a bounded part of the shard, and changes no connection.
     pub fn run(&mut self, scan: &mut Scan, inspector: &mut impl Inspector) -> Scanned {
         let tracker = &mut self.loan.catch_up(&self.schedule).tracker;
-        let scanned = match crosstap_panic::contain(|| tracker.inspect(&mut scan.cursor, inspector)) {
+        let scanned = match crosstap_host::panic::contain(|| tracker.inspect(&mut scan.cursor, inspector)) {
             Ok(false) => return Scanned::Part,
             Ok(true) => Scanned::Whole { shard: self.loan.shard, position_us: self.position_us },
             Err(_) => Scanned::Void,

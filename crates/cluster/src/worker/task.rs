@@ -123,7 +123,7 @@ impl Task {
             Work::Track { mut loan, mut change, mut output, labels } => {
                 let records_before = output.counters.totals.records;
                 let before_bytes = output.bytes();
-                let result = crosstap_panic::contain(|| {
+                let result = crosstap_host::panic::contain(|| {
                     output.catch_up(&labels, &schedule);
                     let has_changed = loan.catch_up(&schedule).change(&change, scratch, &mut output);
                     match &change {
@@ -200,7 +200,7 @@ impl Finished {
 }
 
 fn contain<T>(shard: ShardId, step_start_us: u64, work: impl FnOnce() -> T) -> Result<T, Failure> {
-    crosstap_panic::contain(work).map_err(|reason| Failure {
+    crosstap_host::panic::contain(work).map_err(|reason| Failure {
         shard,
         reason,
         step_start_us,

@@ -16,7 +16,7 @@ const PASSWORD: &str = "correct horse battery";
 #[tokio::test]
 async fn it_needs_the_password_names_no_address_and_has_what_the_rules_use() {
     let server = Server::start(Some(PASSWORD), None).await;
-    let minute_us = (crosstap_clock::wall_us() / 60_000_000 - 2) * 60_000_000;
+    let minute_us = (crosstap_host::clock::wall_us() / 60_000_000 - 2) * 60_000_000;
     let mut taps = RecordMaker::new(5, 140).tap_names_and_sites();
     taps[0].0 = "a\"b\\".into();
     let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));

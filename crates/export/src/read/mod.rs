@@ -118,7 +118,7 @@ impl RecordFile {
             self.assemble(candidate.row_group, &rows, labels, each)
         };
         // The library panics on some damage that a version 1 file has no checksum to reveal.
-        crosstap_panic::contain(search).map_err(FormatError::Damaged)?
+        crosstap_host::panic::contain(search).map_err(FormatError::Damaged)?
     }
 
     /// Drops the columns in which no row passes. Returns false if every row does.

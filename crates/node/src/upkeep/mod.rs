@@ -11,7 +11,7 @@ use std::time::Duration;
 use crosstap_cluster::node::Node;
 use crosstap_consensus::Consensus;
 use crosstap_export::{TapHealth, health_file, layout};
-use crosstap_memory::return_spare_memory;
+use crosstap_host::memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_sink::{Digester, Retention, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
 use drops::UnwrittenDrops;

@@ -47,6 +47,6 @@ impl Metrics {
                 .expect("a string takes every write");
             ([(CONTENT_TYPE, OPEN_METRICS)], text)
         };
-        crosstap_http::serve(listener, Router::new().route("/metrics", get(answer))).await
+        crosstap_host::http::serve(listener, Router::new().route("/metrics", get(answer))).await
     }
 }

@@ -135,7 +135,7 @@ impl Shipper {
             }
             let mut now_minute = None;
             if self.options.follows && Instant::now() >= next_round {
-                now_minute = Some(minute_of(crosstap_clock::wall_us()));
+                now_minute = Some(minute_of(crosstap_host::clock::wall_us()));
                 next_round = Instant::now() + ROUND;
             }
             let mut paths =

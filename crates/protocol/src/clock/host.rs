@@ -3,25 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::CLOCK_JUMP_US;
-use crosstap_timing::SteadyTime;
-
-/// A host's clocks at one instant.
-#[derive(Clone, Copy, Debug)]
-pub struct Now {
-    /// Never steps, and stands still while the host is suspended.
-    pub steady: SteadyTime,
-    /// Never steps, and runs on while the host is suspended.
-    pub uptime_us: u64,
-    /// Since the Unix epoch.
-    pub wall_us: u64,
-}
-
-/// Whose clock it is. Processes on one host share a clock, so their agreement proves nothing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ClockId {
-    pub host: u64,
-    pub process: u64,
-}
+pub use crosstap_timing::{ClockId, Now};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockSample {

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use crosstap_names::Names;
+use crosstap_host::names::Names;
 use futures::TryStreamExt;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::client::{DnsFuture, DnsResolver, HttpError};
@@ -68,7 +68,7 @@ impl Bucket {
             .collect();
         let timeout = match settings.extract_if(.., |(key, _)| key == "AWS_TIMEOUT").last() {
             Some((_, text)) => {
-                crosstap_duration::parse_duration(&text).map_err(|error| format!("AWS_TIMEOUT: {error}"))?
+                crosstap_timing::parse_duration(&text).map_err(|error| format!("AWS_TIMEOUT: {error}"))?
             }
             None => DEFAULT_TIMEOUT,
         };

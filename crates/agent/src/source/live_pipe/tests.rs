@@ -103,7 +103,7 @@ impl Tap {
     fn heartbeat(&self) -> Heartbeat {
         let buffer = &mut self.pipe.feed.shared.state.lock().buffer;
         buffer.handle_connected(0);
-        let mut messages = std::iter::from_fn(|| buffer.poll_transmit(0, crosstap_clock::steady()));
+        let mut messages = std::iter::from_fn(|| buffer.poll_transmit(0, crosstap_host::clock::steady()));
         let beat = |message| if let ToNode::Heartbeat(beat) = message { Some(beat) } else { None };
         messages.find_map(beat).expect("a heartbeat is due")
     }

@@ -3,7 +3,7 @@
 use std::os::unix::process::ExitStatusExt;
 use std::process::{Command, Output};
 
-use crosstap_panic::{abort_unless_contained, contain};
+use crosstap_host::panic::{abort_unless_contained, contain};
 
 const IS_CHILD: &str = "CROSSTAP_PANIC_TEST_CHILD";
 const SIGABRT: i32 = 6;
@@ -28,7 +28,7 @@ fn only_a_contained_panic_leaves_the_process_running() {
     }
     let output = run_as_child("only_a_contained");
     let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8(bytes).unwrap());
-    assert!(stdout.contains("Err(\"inner 1 (at crates/panic/tests/abort.rs:"), "{stdout}");
+    assert!(stdout.contains("Err(\"inner 1 (at crates/host/tests/abort.rs:"), "{stdout}");
     assert!(stdout.contains("Err(\"outer (at "), "{stdout}");
     assert!(stderr.contains("elsewhere") && !stderr.contains("outer"), "{stderr}");
     assert!(stderr.starts_with("the last line"), "{stderr}");

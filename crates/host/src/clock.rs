@@ -1,10 +1,9 @@
-//! Reads this host's clocks. [`crosstap_protocol::clock`] decides how far to believe them.
+//! Reads this host's clocks. `crosstap_protocol::clock` decides how far to believe them.
 
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_protocol::clock::{ClockId, Now};
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{ClockId, Now, SteadyTime};
 use rustix::time::clock_gettime;
 use siphasher::sip::SipHasher13;
 
