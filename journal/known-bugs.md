@@ -1,6 +1,6 @@
 # Every known bug
 
-The [README](../README.md#known-issues) lists those that are open, all but one with a test that is expected to fail. This page has the rest.
+The manual lists [those that are open](../docs/known-issues.md). This page has the rest.
 
 ## Open, without a test
 

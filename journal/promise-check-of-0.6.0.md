@@ -34,7 +34,7 @@ In chaos-tight 40,230 took up to 30.4 s, and `status` counted none. `idle-timeou
 | Broken by a known bug that was not rerun | 21 |
 | Not checked | 1 |
 
-A test is named by the beginning of its name, as in the [README](../README.md#known-issues). A known bug counts against a promise even where all runs held. Which promise it breaks is the tester's reading.
+A test is named by the beginning of its name. A known bug counts against a promise even where all runs held. Which promise it breaks is the tester's reading.
 
 | Promise | Verdict | Evidence |
 |---|---|---|
