@@ -151,7 +151,7 @@ retransmission errors are undercounts: a first transmission that never reaches a
 
 To check what a cluster exported for a scenario's captures:
 
-    cargo run --release -p crosstap-accuracy -- check ../shared/captures/lab/taps-in-series SINK
+    cargo run --release -p crosstap-accuracy -- check CAPTURES/lab/taps-in-series SINK
 
 ## Where the loss happened
 

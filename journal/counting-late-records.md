@@ -66,7 +66,7 @@ Nodes that hear late from their very start have no quick heartbeat to compare wi
 ## After `admin set --max-lag`
 An outside run had 381,587 late records in `status`, and 475,769 by its own count. Its script is not at hand, and no fault was found in the change itself. With
 0209a84, `max-lag` raised to 60 s and a stall of 35 s, `status` counted 2,665, whether the order came before or during the stall. 3,786 and 3,774 records took over 30 s from
-their last packet, and exactly 2,665 of those had ended before the stall. The others' deadline begins when the tap's watermark passes them, as the brief has it.
+their last packet, and exactly 2,665 of those had ended before the stall. The others' deadline begins when the tap's watermark passes them, as the promise has it.
 So the outside count may have run from the last packet, or its nodes may have heard late. Either gives about that ratio.
 
 A node that restarts during a stall cannot know when the tap passed what, and errs towards late.

@@ -51,7 +51,7 @@ shares and 100 ms of clock skew, and NAT traffic in which every port is reused, 
 
 ## The last check
 
-The promises were listed again from the brief and the manual, and the finished code was tested against them. No limit,
+The promises were listed again from the requirements and the manual, and the finished code was tested against them. No limit,
 timing, load or seed was changed. [The results](fault-test-results.md) have the figures, and `tools/faults/README.md` the promises that are checked loosely or not at all.
 
 | Code | Run | Result |

@@ -54,7 +54,7 @@ Plain TCP from the tap machines to the node machines, with no crosstap running. 
 
 | machines in the test network | MB/s into one |
 |---|---|
-| 17 (the design's measurement) | 800 |
+| 17 (an earlier measurement) | 800 |
 | 54 | 500 (440 to 565) |
 | 75 | 420 (360 to 570) |
 | 110 | 260 (180 to 400) |

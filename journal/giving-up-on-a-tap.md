@@ -8,7 +8,7 @@ broken link, a pause of the node itself, or a tap that the node has pushed back.
 
 ## Who decides
 
-The design had each owner decide alone, with exceptions: not during its own failover, restart or back-pressure, and not
+The first plan had each owner decide alone, with exceptions: not during its own failover, restart or back-pressure, and not
 if the leader still hears the taps. Each exception is a timer that has to be stopped at the right moments.
 
 We took the decision away from the owners. They wait for ever. Every node hears every tap's heartbeat, which credit
@@ -74,7 +74,7 @@ nobody can know that the packet was the last until the watermark is 18 s further
 records late. They could be on time only by being partial, or by closing early and differing from `analyze`. We chose late
 and whole. `status` counts them as late, and the fault test counts them apart and holds them to 12 s after the wait.
 
-**By the brief's words these records are late**, and at scale they are many: a 20 s cut of a site at 109 M packets/s held 6.4 M of 54 M past
+**By the promise's words these records are late**, and at scale they are many: a 20 s cut of a site at 109 M packets/s held 6.4 M of 54 M past
 their 30 s, the worst for 48 s. If the tap stays away, they are late and partial too: 27,023 of 162,498 in `tap-stalled-45s`.
 Nothing tells the two cases apart in time, since the deadline of the oldest runs out 12 s into the silence. They are now [exported early](early-exports.md).
 

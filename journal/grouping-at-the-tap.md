@@ -78,7 +78,7 @@ long segments are paid once a run: about 140 ns, which only longer batches or na
 
 On a quiet AMD EPYC virtual machine the three sizes of step took 55, 55 and 68 ns (medians of three), so a small cache
 changes nothing there either. But in a `bench` of 16 s the agents took 94 to 102 ns, and 110 in one of 50 s a few commits
-earlier, against 135 before this round. Parsing and encoding were 76 ns of the profile, 1.4 times what they take alone, with
+earlier, against 135 before this work. Parsing and encoding were 76 ns of the profile, 1.4 times what they take alone, with
 every part slower. The cause is not confirmed: all 14 taps wake at the same instant, and may share cores' hardware threads.
 Most of the rest is sending, and the kernel clearing fresh pages.
 

@@ -18,7 +18,7 @@ It is measured with full tables, with every answer checked ([method](benchmark-m
 ## The target
 
 7 M, twice the best published figure for large tables (nProbe Cento: 3.3 M packets/s a core at 10 M flows, on one host
-and with no crash recovery). The design's own probe suggested that it was in reach: 16 M packets/s for the tap's
+and with no crash recovery). An early probe suggested that it was in reach: 16 M packets/s for the tap's
 encoding and 19 M for the owner, at 1 M connections, which together make 8.7 M. That probe had no parsing, no IPv6, no
 I/O, no commits and a cut-down analysis.
 

@@ -1,7 +1,7 @@
 # Independent check of the promises: 0.7.0 at 44bf654f
 
 Real processes on one machine, up to twelve clusters at once on twelve cores that other work shared. Each run was made once, with a new fault seed.
-The taps' histories and the sink were judged by `shared/history.py` (H) or `shared/stress/check.py` (S), record by record against a fault-free run.
+The taps' histories and the sink were judged by one of two checkers that are not in this repository (H and S), record by record against a fault-free run.
 
 | Run | Faults | Packets acknowledged / exported | Result |
 |---|---|---|---|

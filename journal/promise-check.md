@@ -1,8 +1,8 @@
 # Checking the 69 promises from outside
 
-This is the check that led up to 0.3.0. [That of 0.4.0](promise-check-of-0.4.0.md) is the latest.
+This is the check that led up to 0.3.0. [That of 0.4.0](promise-check-of-0.4.0.md) came next.
 
-A model that wrote none of the product checked the promises that the brief and the manual of 0209a84 make. It used release builds without LTO,
+A model that wrote none of the product checked the promises that the requirements and the manual of 0209a84 make. It used release builds without LTO,
 and a harness that shares nothing with the fault test and is not in this repository.
 
 **On 855d8e4, 66 held, P15 and P22 are broken, and P68 is not checked at its size.** No run lost or doubled an acknowledged packet, or gave a whole record

@@ -1,6 +1,6 @@
 # Restored checks
 
-An outside review of 0209a84 listed checks that had become weaker than the brief, or than at ea96e91. Several had been changed in the
+An outside review of 0209a84 listed checks that had become weaker than the promises, or than at ea96e91. Several had been changed in the
 commit that made them fail, with no word in the journal. This entry lists what was done to each, for a second review. The excuses for a silent tap
 and for a hidden try went with the faults that they excused, and are not listed here.
 
@@ -9,7 +9,7 @@ and for a hidden try went with the faults that they excused, and are not listed 
 | Check | At 0209a84 | Now | Commit |
 |---|---|---|---|
 | `Deadline`, `Status`, and the simulator's `Late` and `UncountedLateness` | The limit was the system's idle timeout plus 12 s, so a longer default would have moved it. | 30 s, from `tools/verify/src/deadline.rs`. Only a timeout that the test orders moves it, and `status` may not date that order over 5 s and a batch ahead. | 8d46086 |
-| `Late` | It ran from the last packet, and grew with `batch`. | It runs from 250 ms before the end of the packet's batch. That is never later than before, nor than the brief's watermark. | 8d46086 |
+| `Late` | It ran from the last packet, and grew with `batch`. | It runs from 250 ms before the end of the packet's batch. That is never later than before, nor than the promise's watermark. | 8d46086 |
 | `SummaryDeadline`, `LateSummary` | A packet was timed from the end of its minute: up to 90 s. | The n-th packet is counted 30 s after it came, and each commit's summary is due with its records. The doctored summary is 30 s late, not 90. | 8d46086 |
 | `tap-then-leader-die` | The leader died after 2.5 s, since 8cddc5c. | After 4.5 s again. The 2.5 s are `tap-then-leader-die-sooner`. | 8d46086 |
 | conntrack's outage test | 80% of records had to be whole, not counting pieces that an earlier gap exposed (bf11fbd). | That stays. The old denominator is back in a second run, [with no resume window](#the-outage-test). | 7660ce9 |
@@ -68,7 +68,7 @@ The limits above do not depend on `batch`. These do, and may need a second look 
 ## The second review
 
 A second reader, who wrote none of it, went through every check and test expectation that changed from 0209a84 to 47afa8c. The question for each was whether it
-is as strict as the brief. The simulator's and the fault test's checks were read whole. Of the tests of links, reports and `tcp`, only the removed assertions were looked at.
+is as strict as the promises. The simulator's and the fault test's checks were read whole. Of the tests of links, reports and `tcp`, only the removed assertions were looked at.
 
 ### Tightened
 
@@ -103,7 +103,7 @@ is as strict as the brief. The simulator's and the fault test's checks were read
 
 ### A failover while a tap is behind
 In seed 1075 a tap falls 8 s behind at 12.5 s and stays so. The records that were open then close 26 s after their last packet. A node fails at 36.7 s, and one record takes 30.15 s.
-The brief has no such exception, though its lagging tap is only 3 s behind. The design has one, for a node that fails during a wait, and the wait does go on for those records.
+The requirements have no such exception, though their lagging tap is only 3 s behind. The design has one, for a node that fails during a wait, and the wait does go on for those records.
 No export at an age of 26 s can outlast a failover of 4 s. Exporting 2 s sooner would, and would leave a stall of 4 s almost no margin. So the excuse stays, narrowed.
 
 ### Handshakes and paths
@@ -120,7 +120,7 @@ That is the price of [counting once](booking.md#counting-once), on traffic that 
 | Found by | Cause | Fix |
 |---|---|---|
 | `conntrack`'s seeds 1081 and 1426: records and bookings depended on steps and commits | A connection that was picked up midway passed its exposure to all siblings, itself included. That ran only while an expired sibling was still in the table. | It passes nothing to itself. |
-| Seed 5,000,044: reports had 85 `one_way` connections for 81 | A wait had them counted before their other direction was in, finally and with no mark. The brief forbids just that. | Such a count is replaced like an attempt's, up to its usual line. A wider tolerance was the other way, and would have kept the wrong count. |
+| Seed 5,000,044: reports had 85 `one_way` connections for 81 | A wait had them counted before their other direction was in, finally and with no mark. The third promise forbids just that. | Such a count is replaced like an attempt's, up to its usual line. A wider tolerance was the other way, and would have kept the wrong count. |
 | `site-away-follower`: taps were given up on until 3.4 s after the cut healed | Their links took 2.6 to 3.8 s to return, and the nodes' 0.4 s. Each had ten attempts under way, and so ten TLS handshakes to make on cores that were full. This was read from the code, not traced. | At most two attempts are under way. |
 
 Two undercounts of late records remained, and the check allowed for both. It [no longer does](counting-late-records.md#what-no-node-witnessed). A node that has just started takes a late tap to have always been so, and dates older deadlines late by that lag
@@ -173,7 +173,7 @@ tests, mostly the removed assertions were. No check had to be tightened. [The lo
 | A narrow link ends with its fault (439874d) | Right, though it changed a workload after seed 2,010,416 failed. Replayed at 3314311, that fault ends at 42.5 s, and the tap is given up on at 46.1 s. Its link was still blocked, for two batches from its last message, so it was rightly taken as `max-lag` behind. A narrow tap now falls up to 4 s less behind, and the check's allowance is unchanged. |
 | The fault test's reference (70c07c9) | It folds as the taps do, so `WholeIsRight` cannot see a fault of folding. The expected packets and bytes still come from single frames. |
 | Short batches in the quick clusters (3e82189) | Accepted: it is the workload of 47afa8c again, and hides no wrong answer that we found. [More below.](#the-quick-clusters-with-long-batches) |
-| `max-lag` of 24 s in a test (f704121) | It is the design's default. |
+| `max-lag` of 24 s in a test (f704121) | It is the default. |
 | The fuzzer of slices (16d3099) | Stricter: each packet must also reach a record. |
 | The test of patches (5739806) | Weaker as a guard of size: a delta of patches may be three quarters of a whole one, not half. It now holds bookings too. No promise depends on it, and the test of failovers is unchanged. |
 | No move during a cool-down (fffb290), held credit (56f6994) | The assertions went with their rules. |
@@ -212,7 +212,7 @@ A fifth reader went through every changed check, test expectation and workload f
 
 | Change | Verdict |
 |---|---|
-| The tampering of 3f0291d | As strict as the brief, whose 30 s begin at the watermark. The lie is still 1 s over the limit, and the checker is unchanged. |
+| The tampering of 3f0291d | As strict as the promise, whose 30 s begin at the watermark. The lie is still 1 s over the limit, and the checker is unchanged. |
 | `Late` (0759abb) | Stricter. The excuse for a failover during a wait is gone, and a site cut's holds only with a short `idle-timeout`. |
 | `UncountedLateness` (0759abb) | No deadline begins before the traffic does. That only drops records which a wrong clock had made look late. |
 | The generator (76c8ffd) | No friendlier. `gen` wrote the same bytes as aa811d1 for seven presets with a new seed. A live agent now finds its frames in its own cache, which can flatter a tap's cost in a load test. `bench` always had them there. |

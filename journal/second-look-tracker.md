@@ -41,7 +41,7 @@ After 0.3.0, some were traced, which leaves 68.
 Also examined: a handshake that succeeds in a later piece is `inferred` in its joined row and in reports, and its last retry is in `retransmissions`. That is no bug. Both count as established,
 the manual says so, and the retry is a retransmission in the record too.
 
-## The inputs of issues 21 and 22, without folding
+## The inputs of earlier bug reports, without folding
 These hold: truncated frames; drops in a compressed pcapng; a link's 0.217% with clocks 3 ms apart; a null rate on merged frames; the RTT spike; the stall that is no dead
 link; late copies; the four slow handshakes; the route that leaves a tap; counted dormant evictions; and the pile on one key, at 0.25 s against 0.06.
 

@@ -77,7 +77,7 @@ With no fault it was up to 4.2 s.
 
 All 68 scenarios passed, once, on a machine that was busy with builds. One pass was empty: the tap of `tap-stalled-45s` woke after 23 s,
 probably because the shell that had started the test ended and its process group got SIGCONT. Nothing was given up on, and no check minded, since
-they allow a gap and never demand one. Played once more in a session of its own, it passed with 78% of its records partial.
+they allow a gap and never demand one. Played once more under `setsid`, it passed with 78% of its records partial.
 
 Not tried: 140 taps, taps at the full 40 Gb/s, a SYN burst during the cut, or a sink inside the absent site.
 

@@ -1,6 +1,6 @@
 # What independent testers found
 
-Each tester was a model that wrote none of the code. It had the brief, the promises and the list of known bugs, and one part of the system. A find had to
+Each tester was a model that wrote none of the code. It had the requirements, the promises and the list of known bugs, and one part of the system. A find had to
 repeat on the unchanged programs, as separate processes, and vanish without its trigger. Each has a file in [bugs/](known-bugs.md).
 
 ## In 0.5.0, and in its fixes

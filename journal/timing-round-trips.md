@@ -51,8 +51,8 @@ The generated rows are `carrier,seed=7406,duration=40s`.
 - **Without timestamps the queue is not seen.** No header says when an acknowledgement reached the sender.
 - **Spraying over taps whose clocks disagree** stays far from 95%.
 - **A saturated machine spoils the captures.** Six sets (seeds 7101 to 7103 and 7111 to 7113) were made at a load of 100 to 230 on
-  32 cores, with all scenarios in one session. Even without spraying, many scenarios had only 40 to 90% of minimums close, the same
-  before and after. With one session for each scenario (`setsid` and `--only`) the figures came back, on a machine just as busy.
+  32 cores, with all scenarios in one scheduling group. Even without spraying, many scenarios had only 40 to 90% of minimums close, the same
+  before and after. With one group for each scenario (`setsid` and `--only`) the figures came back, on a machine just as busy.
 
 ## Taking midstream and sprayed connections back (155a91a to a857f64)
 The likely cause above was right: a download's requests are answered with data, so the server's side had no bare acknowledgement. Those that
