@@ -99,8 +99,8 @@ async fn answer<M: Machine>(local: &Local<M>, request: Request) -> Answer {
         {
             return Err("may have held entries that the candidate lacks".into());
         }
-        // On slow disks an election outlasts openraft's timers, and each new one would undo the last.
-        Request::PreVote(_) if local.store.election_is_syncing() => return Err("is in an election".into()),
+        // openraft grants pre-votes during an election, and each new one would undo the last.
+        Request::PreVote(_) if local.store.is_in_election() => return Err("is in an election".into()),
         Request::PreVote(request) => Response::Vote(raft?.pre_vote(request).await.map_err(failed)?),
         Request::Vote(request) => Response::Vote(raft?.vote(request).await.map_err(failed)?),
         Request::Snapshot(vote, meta, snapshot) => {

@@ -77,8 +77,8 @@ impl Store {
         self.image.lock().expect("no panic happens under this lock")
     }
 
-    /// Whether the election that this node last voted in may still be waiting for disks as slow as its own.
-    pub fn election_is_syncing(&self) -> bool {
+    /// Whether the election that this node last voted in may still be waiting for the network, or for disks as slow as its own.
+    pub fn is_in_election(&self) -> bool {
         Instant::now() < *self.election_until.borrow()
     }
 
@@ -115,11 +115,14 @@ impl Store {
 
 /// How long an election may go on after a vote that took `sync` to store. The winner and its followers each have one more
 /// to store. If that outlasts the winner's lease, it keeps quiet for a while before they hear of it.
+///
+/// The vote and the winner's first heartbeat also take a round trip. A rival that began to campaign meanwhile could not win,
+/// but could depose the winner.
 fn rest_of_election(sync: Duration) -> Duration {
     let lease = Duration::from_micros(ELECTION_MAX_US);
     let quiet =
         if 2 * sync > lease { lease + Duration::from_micros(QUIET_LEADER_US) } else { Duration::ZERO };
-    2 * sync.min(LONGEST_VOTE_SYNC) + quiet
+    2 * sync.min(LONGEST_VOTE_SYNC) + quiet + Duration::from_micros(crosstap_timing::ROUND_TRIP_US)
 }
 
 fn closed() -> io::Error {

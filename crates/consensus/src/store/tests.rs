@@ -253,3 +253,8 @@ async fn tenures_leave_a_damaged_log_as_it_is_until_another_record_replaces_it()
     store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
     assert_eq!(on_disk(&dir).image.tenures, later);
 }
+
+#[test]
+fn an_election_lasts_a_round_trip_however_quick_the_disk_is() {
+    assert!(rest_of_election(Duration::ZERO) >= Duration::from_millis(300));
+}
