@@ -32,6 +32,9 @@ They could not settle the stripes, since with seven nodes a pack of deltas is as
 The last question is the promise itself: does 934cf2f0 hold full load on 21 nodes three times, and 70% through a site's cut and its loss?
 It did not, and 65bbd4ad was then asked the same.
 
+Its worst records were in shards that seem to have waited for their state, which loopback delivers at once. So the question is asked again of a build whose standbys copy in advance:
+does it hold full load three times within 27 s, and then a site's cut and loss? That needs the 21 nodes. It also needs 56 tap machines, so that one which loses half its cores still keeps up.
+
 ## Machines and method
 
 Virtual AMD EPYC machines of 8 cores on shared hosts, in seven sites on a line, with round trips of 10 to 40 ms. Their tunnels take about one of the cores, and TCP was BBR.

@@ -1,12 +1,13 @@
-//! Moves shards between running nodes without copying their state.
+//! Moves shards between running nodes without making them wait for their state.
 //!
-//! A shard's deltas are all replaced within an idle timeout, and each goes to the standby anyway. So the target
+//! A shard's standby gets each new delta, and copies the earlier ones while the shard runs. So the target
 //! first becomes the standby, and takes the shard over when it has the state on its own disk. A new leader plans
 //! afresh, and mostly comes to the same moves, since it prefers the shards that a target already holds.
 
 use std::collections::BTreeMap;
 
 use super::shares::Shares;
+use crate::copies::QUICK_FETCH_BYTES;
 use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_timing::{SECOND, SteadyTime};
@@ -18,9 +19,12 @@ const MOVING_ONE_IN: usize = 8;
 const LOAD_BYTES_PER_US: u64 = 200;
 const LOAD_BYTES: u64 = 64 << 20;
 
-/// The pace at which a target fetches what it lacks. Small shards need not wait for their deltas to be replaced,
-/// and those whose deltas stay, as when the taps have stopped, move in the end.
+/// The pace at which a target is handed shards whose state it still has to fetch.
 const FETCH_BYTES_PER_US: u64 = 10;
+
+/// How long a large shard waits for its target to hold the state. A target whose disk is passed over as slow always
+/// lacks the newest delta.
+const PATIENCE_US: u64 = 20 * SECOND;
 
 #[derive(Default)]
 pub struct Moves {
@@ -32,6 +36,7 @@ pub struct Moves {
 struct Move {
     from: NodeId,
     to: NodeId,
+    planned_at: SteadyTime,
 }
 
 struct Pace {
@@ -54,10 +59,11 @@ impl Moves {
         mut shares: Shares,
         stable: &[NodeId],
         is_settled: impl Fn(&Placement) -> bool,
+        now: SteadyTime,
     ) {
         let is_free = |p: &Placement| is_settled(p) && p.moving_to.is_none();
         // A move stays planned until it is made, unless it has stopped evening anything out.
-        self.planned.retain(|shard, &mut Move { from, to }| {
+        self.planned.retain(|shard, &mut Move { from, to, .. }| {
             let Ok(p) = plan.binary_search_by_key(shard, |p| p.shard).map(|at| &plan[at]) else {
                 return true;
             };
@@ -75,10 +81,10 @@ impl Moves {
             let Some(fullest) = fullest.filter(|&from| shares.would_even_out(from, to)) else { break };
             let site = |node: NodeId| &cluster.member(node).spec.site;
             // Within a site the target's copy takes the place of the owner's own, and so crosses the network.
-            let cost = |&(shard, from): &_| (site(from) == site(to), lacking_bytes(cluster, shard, to));
+            let cost = |&(shard, from): &_| (site(from) == site(to), cluster.shard(shard).lacking_bytes(to));
             let best = free.filter(|&(_, from)| shares.load(from) == shares.load(fullest)).min_by_key(cost);
             let (shard, from) = best.expect("one of them is the fullest's");
-            self.planned.insert(shard, Move { from, to });
+            self.planned.insert(shard, Move { from, to, planned_at: now });
             shares.shift(from, to);
         }
     }
@@ -90,7 +96,7 @@ impl Moves {
         let mut room = plan.len().div_ceil(MOVING_ONE_IN).saturating_sub(moving);
         let waiting = self.planned.iter().filter(|(shard, _)| plan[shard.index()].moving_to.is_none());
         let mut waiting: Vec<_> = waiting
-            .map(|(&shard, &Move { to, .. })| (lacking_bytes(cluster, shard, to), shard, to))
+            .map(|(&shard, &Move { to, .. })| (cluster.shard(shard).lacking_bytes(to), shard, to))
             .collect();
         waiting.sort_unstable();
         for (lacking_bytes, shard, to) in waiting {
@@ -98,7 +104,9 @@ impl Moves {
                 self.targets.entry(to).or_insert(Pace { since: now, fetched_bytes: 0, next_load: now });
             let may_fetch =
                 pace.fetched_bytes + lacking_bytes <= (now - pace.since + SECOND) * FETCH_BYTES_PER_US;
-            if room > 0 && may_fetch && pace.next_load < now + LOAD_BYTES / LOAD_BYTES_PER_US {
+            let is_ready =
+                lacking_bytes <= QUICK_FETCH_BYTES || now >= self.planned[&shard].planned_at + PATIENCE_US;
+            if room > 0 && is_ready && may_fetch && pace.next_load < now + LOAD_BYTES / LOAD_BYTES_PER_US {
                 pace.fetched_bytes += lacking_bytes;
                 pace.next_load =
                     pace.next_load.max(now) + cluster.shard(shard).state_bytes() / LOAD_BYTES_PER_US;
@@ -106,9 +114,4 @@ impl Moves {
             }
         }
     }
-}
-
-fn lacking_bytes(cluster: &ClusterState, shard: ShardId, node: NodeId) -> u64 {
-    let objects = cluster.shard(shard).chain.iter().map(|delta| &delta.object);
-    objects.filter(|object| !object.holders.contains(&node)).map(|object| object.len).sum()
 }

@@ -54,22 +54,24 @@ pub fn plan(cluster: &ClusterState, health: &[Health], moves: &mut Moves, now: S
             }
         }
 
-        // The standby usually has the shard's state on its disk, so it is the quickest target. But when a site fails,
-        // the standbys alone could be left with far more than their share.
+        // The quickest target has the most of the shard's state on its disk, which is the standby unless that is new.
+        // But when a site fails, the standbys alone could be left with far more than their share.
         let fair_part = fair_parts(cluster, plan.len(), &healthy);
         let most = |node| fair_part(node) + fair_part(node) / SLACK_ONE_IN;
         for p in plan.iter_mut().filter(|p| !has_owner(p)) {
-            let standby =
-                p.standby.filter(|&node| healthy.contains(&node) && shares.count(node) < most(node));
-            if let Some(target) = standby.or_else(|| shares.lightest(&healthy)) {
+            let shard = cluster.shard(p.shard);
+            let holders = shard.chain.iter().flat_map(|delta| delta.object.holders.iter().copied());
+            let quickest = (p.standby.into_iter().chain(holders))
+                .filter(|&node| healthy.contains(&node) && shares.count(node) < most(node))
+                .min_by_key(|&node| shard.lacking_bytes(node));
+            if let Some(target) = quickest.or_else(|| shares.lightest(&healthy)) {
                 p.owner = Some(target);
                 shares.add(target);
             }
         }
 
-        moves.even_out(cluster, plan, shares, &stable, |p| {
-            has_owner(p) && p.owner == cluster.shard(p.shard).owner
-        });
+        let is_settled = |p: &Placement| has_owner(p) && p.owner == cluster.shard(p.shard).owner;
+        moves.even_out(cluster, plan, shares, &stable, is_settled, now);
     }
     moves.hand_over(cluster, &mut plan, now);
     scatter_standbys(cluster, &mut plan, &at_least(Health::Suspect), moves);
@@ -272,6 +274,33 @@ mod tests {
     #[test]
     fn state_that_is_not_replaced_is_fetched_slowly() {
         assert_eq!(join("abcd", false), [29, 59, 89, 119, 149, 179].map(|second| (second, 3)));
+    }
+
+    #[test]
+    fn a_busy_shard_is_not_handed_over_while_its_target_can_still_copy_its_state() {
+        let (mut cluster, mut moves) = (placed("abcd", &[Healthy, Healthy, Healthy, Gone]), Moves::default());
+        commit_deltas(&mut cluster);
+        cluster.shards.iter_mut().for_each(|shard| Arc::make_mut(shard).chain[0].object.len = 20_000_000);
+        let first_hand_over = (0..).find(|second| {
+            let changes = plan(&cluster, &[Stable; 4], &mut moves, SteadyTime::from_micros(second * SECOND));
+            apply(&mut cluster, &changes);
+            changes.iter().any(|change| change.moving_to.is_some())
+        });
+        assert_eq!(first_hand_over, Some(20));
+    }
+
+    #[test]
+    fn a_failed_nodes_shard_goes_to_the_holder_of_its_state_and_not_to_a_new_standby() {
+        let mut cluster = placed("abc", &[Healthy; 3]);
+        commit_deltas(&mut cluster);
+        let before = cluster.clone();
+        for shard in cluster.shards.iter_mut().filter(|shard| shard.owner == Some(NodeId(0))) {
+            Arc::make_mut(shard).standby = shard.standby.map(|node| NodeId(3 - node.0));
+        }
+        settle(&mut cluster, &[Gone, Healthy, Healthy]);
+        for (id, old) in before.shards().filter(|(_, shard)| shard.owner == Some(NodeId(0))) {
+            assert_eq!(cluster.shard(id).owner, old.standby);
+        }
     }
 
     #[test]

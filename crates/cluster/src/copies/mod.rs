@@ -9,7 +9,9 @@ mod repair;
 mod replicate;
 pub(crate) mod rule;
 mod scrub;
+mod standby;
 
 pub(crate) use fetch::Fetcher;
 pub(crate) use repair::Copies;
 pub(crate) use replicate::{Replication, SlowDisks};
+pub(crate) use standby::QUICK_FETCH_BYTES;

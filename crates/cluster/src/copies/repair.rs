@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::fetch::Fetcher;
 use super::scrub::Scrubber;
+use super::standby;
 use crate::budget::MAX_COMMITS_IN_FLIGHT;
 use crate::copies::rule::{CopyRule, holders_where};
 use crate::node::{Context, Output, PackId, RequestId};
@@ -215,6 +216,15 @@ impl Copies {
                 fetcher.want(cx, object.id);
             }
         }
+        budget_bytes = budget_bytes.min(standby::ADVANCE_BYTES);
+        for object in standby::lacking_deltas(&cluster, cx.me) {
+            if on_disk.contains(&object.key()) {
+                copied.push(object.id);
+            } else if budget_bytes > 0 && self.fetching.insert(object.id) {
+                budget_bytes = budget_bytes.saturating_sub(object.len);
+                fetcher.want(cx, object.id);
+            }
+        }
         if is_moving {
             self.stall_from = cx.now;
         } else if cx.now >= self.stall_from + STALL_US {
@@ -408,6 +418,28 @@ mod tests {
         cx.cluster = state.into();
         copies.repair(&mut cx, &mut Fetcher::default(), 1);
         assert!(matches!(cx.outputs.make_contiguous(), [Output::Fetch { key, .. }] if key.id != object.id));
+    }
+
+    #[test]
+    fn a_new_standby_copies_a_large_shards_newest_deltas_unless_a_holder_is_down() {
+        let fetched = |len: u64, is_holder_up: bool| {
+            let (mut cx, object) = holder_of_a_delta();
+            let mut state = cluster("abc");
+            std::sync::Arc::make_mut(&mut state.members[2]).up = is_holder_up;
+            let shard = std::sync::Arc::make_mut(&mut state.shards[0]);
+            shard.standby = Some(cx.me);
+            for sequence in 1..=3 {
+                let id = ObjectId { commit: CommitId { sequence, ..object.id.commit }, ..object.id };
+                let object = ObjectRef { id, len, checksum: 0, holders: [0, 2].map(NodeId).into() };
+                shard.chain.push(crate::state::Delta { object, ..cx.cluster.shards[0].chain[0] });
+            }
+            cx.cluster = state.into();
+            let mut copies = Copies::default();
+            copies.repair(&mut cx, &mut Fetcher::default(), u64::MAX);
+            Vec::from_iter(copies.fetching.iter().map(|id| id.commit.sequence))
+        };
+        assert_eq!(fetched(20 << 20, true), [2, 3]);
+        assert!(fetched(20 << 20, false).is_empty() && fetched(1000, true).is_empty());
     }
 
     #[test]

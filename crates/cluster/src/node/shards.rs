@@ -129,6 +129,7 @@ impl Shards {
                 break;
             }
             busy_bytes += cluster.shard(id).state_bytes();
+            tracing::debug!(lacking_bytes = cluster.shard(id).lacking_bytes(cx.me), "fetching shard {id}");
             cluster.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.object.id));
             self.set_state(id, State::Fetching { deltas: BTreeMap::new() });
             self.load_if_fetched(cx, id);
@@ -162,11 +163,13 @@ impl Shards {
         };
         let state =
             ShardState { shard: id, position_us: shard.position_us, deltas, mode: cx.cluster.mode(id) };
+        tracing::debug!("loading shard {id}");
         cx.emit(Output::ToWorker(Job::LoadShard(state)));
         self.set_state(id, State::Loading);
     }
 
     pub fn handle_loaded(&mut self, cx: &Context, id: ShardId, ack_states: Result<Vec<AckState>, String>) {
+        tracing::debug!("loaded shard {id}");
         let state = match ack_states {
             Ok(ack_states) => State::Serving { committed_us: cx.cluster.shard(id).position_us, ack_states },
             Err(reason) => {

@@ -202,4 +202,10 @@ impl Shard {
     pub fn state_bytes(&self) -> u64 {
         self.chain.iter().map(|delta| delta.object.len).sum()
     }
+
+    /// How much of the state `node` would have to fetch from others.
+    pub fn lacking_bytes(&self, node: NodeId) -> u64 {
+        let objects = self.chain.iter().map(|delta| &delta.object);
+        objects.filter(|object| !object.holders.contains(&node)).map(|object| object.len).sum()
+    }
 }
