@@ -74,7 +74,11 @@ pub fn plan(cluster: &ClusterState, health: &[Health], moves: &mut Moves, now: S
         moves.even_out(cluster, plan, shares, &stable, is_settled, now);
     }
     moves.hand_over(cluster, &mut plan, now);
-    scatter_standbys(cluster, &mut plan, &at_least(Health::Suspect), moves);
+    // Only running shards have much to copy, so their standbys must be even by themselves.
+    let (unpaused, paused) = plan.split_at_mut(cluster.unpaused_shards().into());
+    for plan in [unpaused, paused] {
+        scatter_standbys(cluster, plan, &at_least(Health::Suspect), moves);
+    }
     plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
 }
 
@@ -226,6 +230,16 @@ mod tests {
         assert_eq!(moves(changes(&cluster, &[Stable, Stable, Healthy])), 0);
         assert_eq!(moves(changes(&cluster, &[Stable; 3])), 3);
         assert_eq!(settle(&mut cluster, &[Stable; 3]), [8; 3]);
+    }
+
+    #[test]
+    fn the_copies_of_running_shards_are_even_again_after_a_failover_during_a_pause() {
+        let mut cluster = placed("abc", &[Healthy; 3]);
+        (cluster.taps, cluster.pause.shards) = (ClusterState::sample(&[0]).taps, 12);
+        settle(&mut cluster, &[Gone, Stable, Stable]);
+        settle(&mut cluster, &[Stable; 3]);
+        let copies = |node| cluster.shards[..12].iter().filter(|s| s.standby == Some(NodeId(node))).count();
+        assert_eq!([0, 1, 2].map(copies), [4; 3]);
     }
 
     /// Every shard gets a delta of 100 MB on its owner and standby, and keeps its last three.
