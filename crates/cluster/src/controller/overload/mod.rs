@@ -34,6 +34,8 @@ const HIGHEST_LOAD: f64 = 0.86;
 const MAJORITY: f64 = 0.51;
 /// With a lower speed than this, they would be late for an hour.
 const CATCHING_UP_SPEED: f64 = 1.03;
+/// Nothing is paused while commits have been catching up over this time.
+const LATELY_US: u64 = 8 * SECOND;
 /// One shard in this many always runs.
 const LEAST_ONE_IN: u16 = 16;
 
@@ -154,7 +156,9 @@ impl Overload {
             (loses_steadily && is_going_to_overflow(feeds.fullest_percent, backlog_us, usual))
                 || (stays_late && feeds.fullest_percent >= OVERFLOWING_PERCENT)
         };
-        is_needed.then_some(usual)
+        // The median tells of an overload for up to a minute after its end.
+        let has_ended = self.pace.speeds(LATELY_US, 1, Advance::gain_of_slowest_us)?[0] >= CATCHING_UP_SPEED;
+        (is_needed && !has_ended).then_some(usual)
     }
 
     /// How many of `all` shards to pause, if those that run now go at `speed`.

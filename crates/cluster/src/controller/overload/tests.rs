@@ -96,6 +96,15 @@ fn a_burst_and_the_closing_of_its_records_pause_nothing_however_high() {
 }
 
 #[test]
+fn nothing_is_paused_once_the_commits_catch_up() {
+    let mut model = Model { straggles: true, ..Model::new() };
+    model.play(1..400, 20.0);
+    model.straggles = false;
+    assert_eq!(model.play(400..505, 20.0).paused, 0, "the overload has not lasted yet");
+    assert_eq!(model.play(505..900, 0.3).paused, 0);
+}
+
+#[test]
 fn a_slow_sink_or_one_slow_tap_pauses_nothing() {
     let slow_sink = Model { report: Report { awaits_sink: true, ..Report::default() }, ..Model::new() };
     for mut model in [slow_sink, Model { straggles: true, ..Model::new() }] {
