@@ -2,7 +2,8 @@
 //!
 //! A request is a frame with a [`Request`], and for a store a second frame with a stripe of the pack file. Requests are
 //! pipelined and answered in order, each by one frame: a pack file for yes, and an empty frame for no. Of a
-//! pack file's stripes only the last to arrive can get a yes.
+//! pack file's stripes only the last to arrive can get a yes. While a stripe comes in slowly, [`ARRIVING`] frames go ahead
+//! of its answer.
 
 use std::collections::HashMap;
 use std::io;
@@ -19,10 +20,11 @@ use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
 use crosstap_timing::COPY_NOTICE_US;
 use futures::future::try_join_all;
+use futures::stream::{Stream, StreamExt, try_unfold};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::Disk;
 use crate::pack::{self, Pack};
@@ -42,6 +44,12 @@ const STORED_AT_ONCE: usize = 2;
 const IDLE_LIMIT: Duration = Duration::from_secs(3);
 /// The same for stores. It outlasts a wait for a tap, so that the commit after one needs no handshake.
 const STORES_IDLE_LIMIT: Duration = Duration::from_secs(120);
+
+/// Tells the asking side that its store is making progress, which starts its time limit afresh. To send it again would
+/// only add to the load on a full link.
+const ARRIVING: &[u8] = b"arriving";
+/// Progress excuses no call that is older than this, or stores would pile up for a peer whose link only trickles.
+const MOST_EXCUSED: Duration = Duration::from_secs(90);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -74,7 +82,14 @@ pub async fn serve(
             let reply = match messages::decode(&frame)? {
                 Request::Store(stripe) => {
                     let turn = stores.clone().acquire_owned().await?;
-                    let frame = receive_pack(&mut reader, &note_arriving).await?;
+                    let tell_both_ends = |for_us| {
+                        note_arriving(for_us);
+                        // A full queue means that the peer still waits for an earlier answer, and not for this one.
+                        if let Ok(place) = started.try_reserve() {
+                            place.send(tokio::spawn(async { Some(vec![Bytes::from_static(ARRIVING)]) }));
+                        }
+                    };
+                    let frame = receive_pack(&mut reader, tell_both_ends).await?;
                     let whole =
                         joiner.lock().unwrap().add(&peer, stripe, frame, crosstap_host::clock::steady());
                     tokio::spawn(async move {
@@ -145,9 +160,28 @@ struct QueueKey {
 
 struct Call {
     frames: Vec<Vec<Bytes>>,
-    /// How long the peer may take once the earlier calls are answered.
-    limit: Duration,
+    patience: Patience,
     reply: oneshot::Sender<Bytes>,
+}
+
+struct Patience {
+    /// How long the peer may be silent once the earlier calls are answered.
+    limit: Duration,
+    excused_until: Instant,
+}
+
+impl Patience {
+    /// Waits for the first frame that is not [`ARRIVING`].
+    async fn answer(self, frames: impl Stream<Item = io::Result<Bytes>>) -> anyhow::Result<Bytes> {
+        let mut frames = std::pin::pin!(frames);
+        loop {
+            let frame = timeout(self.limit, frames.next()).await?.context("the peer closed the link")??;
+            if frame != ARRIVING {
+                return Ok(frame);
+            }
+            anyhow::ensure!(Instant::now() < self.excused_until, "a store only trickles");
+        }
+    }
 }
 
 impl Peers {
@@ -213,7 +247,7 @@ impl Peers {
         let (reply, answer) = oneshot::channel();
         let _ = queue.calls.send(Call {
             frames: [vec![messages::encode(&request)]].into_iter().chain(body).collect(),
-            limit,
+            patience: Patience { limit, excused_until: Instant::now() + MOST_EXCUSED },
             reply,
         });
         answer
@@ -276,8 +310,8 @@ async fn send_calls(
     let (sent, mut awaited) = mpsc::unbounded_channel();
     let write = async {
         let mut next = first;
-        while let Some(Call { frames, limit, reply }) = next {
-            sent.send((limit, reply))?;
+        while let Some(Call { frames, patience, reply }) = next {
+            sent.send((patience, reply))?;
             for frame in frames {
                 writer.send(&frame).await?;
             }
@@ -288,14 +322,16 @@ async fn send_calls(
     let read = async {
         loop {
             // Listening while idle notices a peer that has gone, before a call is lost to it.
-            let (limit, reply) = tokio::select! {
+            let (patience, reply) = tokio::select! {
                 biased;
                 Some(call) = awaited.recv() => call,
                 _ = reader.recv(0) => anyhow::bail!("the peer closed the link"),
                 () = sleep(idle_limit) => return Ok(()),
             };
-            let frame = timeout(limit, reader.recv(MAX_PACK_BYTES)).await??;
-            let _ = reply.send(frame.context("the peer closed the link")?);
+            let frames = try_unfold(&mut reader, |reader| async move {
+                Ok(reader.recv(MAX_PACK_BYTES).await?.map(|frame| (frame, reader)))
+            });
+            let _ = reply.send(patience.answer(frames).await?);
         }
     };
     tokio::select! {
@@ -311,6 +347,23 @@ mod tests {
     use tokio::net::TcpListener;
 
     use super::*;
+
+    /// A peer whose answer takes twice the limit, and who sends so many notices on the way.
+    async fn is_answered(notices: u32, excused_for: Duration) -> bool {
+        let (start, limit) = (Instant::now(), Duration::from_millis(20));
+        let frames = futures::stream::iter(1..=notices + 1).then(|count| async move {
+            tokio::time::sleep_until(start + 2 * limit * count / (notices + 1)).await;
+            Ok(Bytes::from_static(if count <= notices { ARRIVING } else { b"yes" }))
+        });
+        let answer = Patience { limit, excused_until: start + excused_for }.answer(frames).await;
+        answer.is_ok_and(|frame| frame == "yes")
+    }
+
+    #[tokio::test]
+    async fn a_stores_time_limit_does_not_run_while_its_bytes_move() {
+        assert!(is_answered(7, MOST_EXCUSED).await);
+        assert!(!is_answered(7, Duration::ZERO).await);
+    }
 
     #[tokio::test]
     async fn an_abandoned_store_fails_and_its_link_is_closed() {
