@@ -91,7 +91,7 @@ impl OutcomeWatch {
         let sight = Sight {
             committed_us,
             is_live,
-            present_us: lags.present_us(now).filter(|_| is_live),
+            present_us: lags.present_us(now).max(lags.typical_captured_us(cluster, now)).filter(|_| is_live),
             sent_us: sent_us.max().unwrap_or(0),
             cycle_us: cluster.layout.step_us + commit_interval_us,
             evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,

@@ -317,6 +317,13 @@ impl LagTracker {
         median(self.running_watermarks_us(cluster))
     }
 
+    /// How far the median of the live taps that are heard has captured. Unlike the present, no narrow link holds it back.
+    pub fn typical_captured_us(&self, cluster: &ClusterState, now: SteadyTime) -> Option<u64> {
+        let is_heard = |&id: &usize| cluster.taps[id].is_live() && self.silence_us(id, now) <= LONG_WAIT_US;
+        let beats = (0..self.taps.len()).filter(is_heard).filter_map(|id| self.taps[id].last.as_ref());
+        median(beats.filter(|beat| beat.watermark_us > 0).map(|beat| beat.buffer.captured_us))
+    }
+
     /// The watermark that a tap's lag is measured against: the foremost, since most taps may trail. Beyond `latest_us`
     /// a clock is wrong, and counts only if most taps are that far.
     pub fn front_us(&self, cluster: &ClusterState, latest_us: Option<u64>) -> Option<u64> {
