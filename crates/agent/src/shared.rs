@@ -260,7 +260,10 @@ impl Shared {
 
     pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
         let state = &mut *self.state.lock();
-        let mut wakes = !matches!(message, ToTap::Turn { .. } | ToTap::Wait { .. } | ToTap::Standing(_));
+        let mut wakes = !matches!(
+            message,
+            ToTap::Turn { .. } | ToTap::Wait { .. } | ToTap::LinkFull { .. } | ToTap::Standing(_)
+        );
         // Before a live tap's end, only its history waits for acks.
         if self.hello.live && matches!(message, ToTap::ShardAcks(_)) {
             wakes = state.closing || state.finished || self.history.is_some();

@@ -3,6 +3,7 @@
 use crosstap_cluster::state::ShardMode;
 use crosstap_export::{Labels, decode_records};
 use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::status::Status;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_protocol::turn::SLICE_OVERHEAD_BYTES;
 use crosstap_timing::SECOND;
@@ -99,6 +100,18 @@ impl<'a> Run<'a> {
             node: None,
             tap: 0,
         });
+    }
+
+    /// For a minute.
+    fn narrow_all_taps(&mut self) {
+        let (at_us, for_us) = (self.world.now_us, 60 * SECOND);
+        for tap in 0..TAPS {
+            self.world.begin(Fault { at_us, for_us, kind: Kind::TapNarrow, node: None, tap });
+        }
+    }
+
+    fn leaders_status(&self) -> Status {
+        self.world.hosts[self.world.raft.leader.unwrap()].process.as_ref().unwrap().node.status()
     }
 
     fn paused(&self) -> u16 {
@@ -323,9 +336,37 @@ fn records_that_wait_for_overloaded_nodes_count_as_late() {
 /// The taps' watermarks trail as far as the backlog.
 #[test]
 fn records_that_wait_for_narrow_taps_count_as_late() {
-    counts_late_records(|run| {
-        let (at_us, for_us) = (run.world.now_us, 60 * SECOND);
-        (0..TAPS)
-            .for_each(|tap| run.world.begin(Fault { at_us, for_us, kind: Kind::TapNarrow, node: None, tap }));
+    counts_late_records(|run| run.narrow_all_taps());
+}
+
+#[test]
+fn status_says_that_commits_trail_while_all_watermarks_are_held_back() {
+    let setup = setup(STEADY_S + 60, 130, |scenario| scenario.tuning.max_lag_us = 60 * SECOND);
+    let run = &mut Run::start(&setup);
+    run.narrow_all_taps();
+    run.until(STEADY_S + 55);
+    let said_s = run.leaders_status().outcomes.commits_trail_us.unwrap_or(0) / SECOND;
+    // Heartbeats queue behind slices, so the nodes know of less than the whole backlog.
+    assert!((run.backlog_s() / 2..=run.backlog_s()).contains(&said_s), "{said_s} s of {}", run.backlog_s());
+}
+
+/// Narrows the nodes' links for a minute. Two taps never have to wait for a turn, and so cannot tell whose link is full.
+fn two_taps_on_full_links(inspect: impl FnOnce(&mut Run)) {
+    let setup = setup(STEADY_S + 70, 130, |scenario| {
+        (scenario.taps, scenario.tuning.usable_bytes) = (2, 8 << 20);
+        scenario.profile += ",taps=2,pps=20k,packets=600,established=200";
+    });
+    let run = &mut Run::start(&setup);
+    run.load(Limit::Links, 1.5);
+    run.until(STEADY_S + 60);
+    assert!(run.backlog_s() > 20);
+    inspect(run);
+}
+
+#[test]
+fn a_nodes_full_link_does_not_hold_the_watermarks_of_two_taps_back() {
+    two_taps_on_full_links(|run| {
+        let least_us = run.world.capture_time_us(run.world.now_us - 6 * SECOND);
+        assert!(run.leaders_status().taps.iter().all(|tap| tap.watermark_us >= Some(least_us)));
     });
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{COPY_NOTICE_US, DEFAULT_COMMIT_INTERVAL_US, SECOND, SteadyTime};
+use crosstap_timing::{COPY_NOTICE_US, DEFAULT_COMMIT_INTERVAL_US, HEARTBEAT_US, SECOND, SteadyTime};
 
 /// Copies are queueing up if they keep arriving for longer than the time between two commits.
 const QUEUEING_US: u64 = DEFAULT_COMMIT_INTERVAL_US;
@@ -17,8 +17,6 @@ const BREAK_US: u64 = 5 * COPY_NOTICE_US / 2;
 const HALVING_US: u64 = SECOND / 2;
 const DOUBLING_US: u64 = 8 * SECOND;
 const MOST_HALVINGS: u32 = 3;
-/// One sends while the other's turn is on its way.
-const LEAST_SENDERS: u64 = 2;
 
 #[derive(Default)]
 pub(super) struct CopiesFirst {
@@ -26,6 +24,7 @@ pub(super) struct CopiesFirst {
     arriving: BTreeMap<NodeId, (SteadyTime, SteadyTime)>,
     halvings: u32,
     changed_at: SteadyTime,
+    polled_at: SteadyTime,
 }
 
 impl CopiesFirst {
@@ -46,13 +45,20 @@ impl CopiesFirst {
         }
     }
 
+    /// For how long the link has been full since the last answer. It answers once for each of the taps' heartbeats.
+    pub fn poll_full_us(&mut self, now: SteadyTime) -> Option<u64> {
+        let for_us = Some(now - self.polled_at).filter(|&us| us >= HEARTBEAT_US)?;
+        self.polled_at = now;
+        self.is_in_force().then_some(for_us)
+    }
+
     pub fn is_in_force(&self) -> bool {
         self.halvings > 0
     }
 
     /// How many taps may send at once, in place of the `usual` number.
     pub fn senders(&self, usual: u64) -> u64 {
-        (usual >> self.halvings).max(LEAST_SENDERS)
+        (usual >> self.halvings).max(1)
     }
 }
 

@@ -83,6 +83,10 @@ impl Inflow {
         self.slow_turns.extend(self.turns.extract_if(.., is_slow));
     }
 
+    pub fn is_slow(&self, link: LinkId) -> bool {
+        self.slow_turns.contains_key(&link)
+    }
+
     /// Says whether a tap now waits for nothing but room on the link.
     pub fn set_busy(&mut self, is_busy: bool, now: SteadyTime) {
         self.busy_us +=

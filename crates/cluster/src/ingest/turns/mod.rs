@@ -214,13 +214,17 @@ impl Turns {
     }
 
     /// Renews standing turns, and tells the taps that have waited long that the time is the cluster's. They cannot know
-    /// that their link has delivered the request.
+    /// that their link has delivered the request. Nor can a tap know that its turn is slow because the node's link is full.
     pub fn tick(&mut self, now: SteadyTime, mut send: impl FnMut(LinkId, ToTap)) {
         self.inflow.set_slow_turns_aside(now);
         self.copies.tick(now);
         let may_stand = self.room.has_room_for_standing_turns() && !self.copies.is_in_force();
         let standing_bytes = may_stand.then(|| self.room.standing_bytes());
+        let full_for_us = self.copies.poll_full_us(now);
         for (&id, link) in &mut self.links {
+            if let Some(for_us) = full_for_us.filter(|_| !self.inflow.is_slow(id)) {
+                send(id, ToTap::LinkFull { for_us });
+            }
             if let Some(more) = standing_bytes.and_then(|bytes| link.standing.renewal(bytes)) {
                 link.standing.extend(more);
                 send(id, ToTap::Standing(more));
@@ -246,6 +250,8 @@ impl Turns {
         let (State::Waiting { ask, since, .. }, (_, whole_bytes)) = (link.state, link.step?) else {
             return None;
         };
+        // On a full link, one tap's later steps would keep out those of the others that the analysis waits for.
+        let ask = Ask { has_more: ask.has_more && !self.copies.is_in_force(), ..ask };
         Some((id, self.room.turn_bytes(ask, whole_bytes, self.queue.len() == 1)?, since))
     }
 }
