@@ -1,23 +1,29 @@
-"""Overloads three nodes for ten minutes by narrowing their links, and prints what becomes of the records.
+"""Overloads three nodes for ten minutes, and prints what becomes of the records.
 
-    unshare --net --mount python3 overload.py CROSSTAP DIR LOAD TAPS BUFFER
+    unshare --net --mount python3 overload.py CROSSTAP DIR TAPS TRAFFIC BUFFER LIMIT LOAD
 
-Start two at once, with DIRs side by side. The one with a LOAD of 0 keeps wide links, and notes what they carry. From
-the 120th to the 720th second, the links of the other carry 1/LOAD of that.
-It needs `duckdb`, `ip` and `tc`.
+Start several at once, with DIRs side by side. The twin, whose LIMIT is `none`, notes what its nodes use. From the 120th
+to the 720th second, the nodes of the others get 1/LOAD of that: of the processor if LIMIT is `cores`, and of the link
+if it is `kbit_s`. TRAFFIC holds the generator's settings, such as `pps=2M,packets=60`.
+It needs `duckdb`, `ip`, `tc`, and for `cores` the processor's controller of cgroup version 1.
 """
 
 import json
+import os
+import signal
 import subprocess
 import sys
 import time
 from pathlib import Path
 from typing import Any
 
-BINARY, FOLDER, LOAD, TAPS, BUFFER = sys.argv[1:]
-UNLOADED_KBIT_S = Path(FOLDER).with_name("unloaded-kbit-s")
+BINARY, FOLDER, TAPS, TRAFFIC, BUFFER, LIMIT, LOAD = sys.argv[1:]
+TWINS_USE = Path(FOLDER).with_name("twins-use.jsonl")
+COUNTS = Path(FOLDER, "counts.csv")
+PERIOD_US = 20_000
 WIDE_KBIT_S = 10_000_000
 NODES = [1, 2, 3]
+GROUPS = [Path(f"/sys/fs/cgroup/cpu/overload-{os.getpid()}-n{node}") for node in NODES]
 NARROW_S, WIDE_S, END_S = 120, 720, 1020
 CONFIG = f"--config={FOLDER}/crosstap.toml"
 processes: list[subprocess.Popen[bytes]] = []
@@ -48,11 +54,28 @@ def received_bytes() -> int:
     )
 
 
-def shape(kbit_s: int) -> None:
-    for node in NODES:
+def processor_s() -> list[float]:
+    stats = [Path(f"/proc/{own.pid}/stat") for own in processes]
+    return [sum(map(int, stat.read_text().split()[13:15])) / 100 for stat in stats]
+
+
+def limit(narrow: bool) -> None:
+    lines = TWINS_USE.read_text().splitlines()[-4:] if narrow else []
+    amount = sum(json.loads(line)[LIMIT] / len(lines) / float(LOAD) for line in lines)
+    for node, group in zip(NODES, GROUPS):
+        kbit_s = int(amount) if narrow and LIMIT == "kbit_s" else WIDE_KBIT_S
         run(
             f"tc qdisc replace dev to{node} root tbf rate {kbit_s}kbit burst 32kb latency 100ms"
         )
+        if LIMIT == "cores":
+            group.mkdir(exist_ok=True)
+            for name, value in {
+                "cgroup.procs": processes[node - 1].pid,
+                "cpu.shares": 100_000,
+                "cpu.cfs_period_us": PERIOD_US,
+                "cpu.cfs_quota_us": int(amount * PERIOD_US) if narrow else -1,
+            }.items():
+                (group / name).write_text(str(value))
 
 
 def start_cluster(taps: list[str]) -> None:
@@ -80,65 +103,87 @@ def start_cluster(taps: list[str]) -> None:
     )
     for node in NODES:
         options = f"--name=n{node} --workers=2 --memory=512MiB"
-        launch(f"n{node}", f"nsenter --net=/run/netns/n{node} {BINARY} node {options}")
+        # A small quota that is spread over many cores starves single threads for seconds.
+        core = sorted(os.sched_getaffinity(0))[node]
+        place = f"taskset -c {core} nsenter --net=/run/netns/n{node}"
+        launch(f"n{node}", f"{place} {BINARY} node {options}")
     while not (status() or {}).get("ready"):
         time.sleep(1)
 
 
-def play() -> int:
+def count_records(start: int) -> None:
+    """Counts the records that have come, by the minute of their last packet, and deletes their files."""
+    files = [str(path) for path in Path(FOLDER, "records").rglob("*.parquet")]
+    query = f"""
+        set threads = 1;
+        select floor((epoch(last_seen) - {start}) / 60)::int, count(*), count_if(not partial),
+            count_if(not partial and epoch(last_modified) + 1 - epoch(last_seen) <= 30)
+        from read_parquet({files}, filename = true) join read_blob({files}) using (filename) group by 1"""
+    if files:
+        with COUNTS.open("a") as counts:
+            line = ["duckdb", "-csv", "-noheader", "-c", query]
+            subprocess.run(line, stdout=counts, check=True)
+    for file in files:
+        Path(file).unlink()
+
+
+def play() -> None:
     count = int(TAPS)
-    taps = [f"dc{at * 7 // count + 1}-tap{at + 1:0{len(TAPS)}}" for at in range(count)]
+    taps = [
+        f"dc{at * min(7, count) // count + 1}-tap{at + 1:0{len(TAPS)}}"
+        for at in range(count)
+    ]
     start_cluster(taps)
     start = (int(time.time()) + 65) // 60 * 60
-    profile = (
-        f"carrier,skew=0,packets=288,taps={TAPS},pps=2M,duration={END_S}s,start={start}"
-    )
+    profile = f"carrier,skew=0,{TRAFFIC},taps={TAPS},duration={END_S}s,start={start}"
     options = f"--name={','.join(taps)} --buffer={BUFFER} --spool-size=4MiB"
     launch("taps", f"{BINARY} tap --live --generate {profile} {options}")
-    shape(WIDE_KBIT_S)
-    received = [0]
+    limit(narrow=False)
+    received, used_s = 0, processor_s()
     for second in range(10, END_S, 10):
         time.sleep(max(0, start + second - time.time()))
-        received = [*received[-4:], received_bytes()]
-        kbit_s = (received[-1] - received[0]) // (
-            125 * len(NODES) * 10 * (len(received) - 1)
-        )
-        if not float(LOAD):
-            with UNLOADED_KBIT_S.open("a") as notes:
-                print(kbit_s, file=notes)
-        elif NARROW_S <= second < WIDE_S:
-            shape(int(int(UNLOADED_KBIT_S.read_text().split()[-1]) / float(LOAD)))
+        before, received = received, received_bytes()
+        kbit_s = (received - before) // (125 * len(NODES) * 10)
+        before_s, used_s = used_s, processor_s()
+        cores = [round((new - old) / 10, 3) for old, new in zip(before_s, used_s)]
+        if LIMIT == "none":
+            with TWINS_USE.open("a") as notes:
+                use = {"kbit_s": kbit_s, "cores": sum(cores[:-1]) / len(NODES)}
+                print(json.dumps(use), file=notes)
         else:
-            shape(WIDE_KBIT_S)
+            limit(narrow=NARROW_S <= second < WIDE_S)
         if now := status():
             books = [tap["books"] for tap in now["taps"] if tap["books"]]
             print(
                 second,
-                f"behind {start + second - now['committed_us'] // 10**6} paused {now['paused_shards']}",
+                f"behind {time.time() - now['committed_us'] / 10**6:.1f} paused {now['paused_shards']}",
                 *(
                     f"{name} {now['totals'][name + '_records']}"
                     for name in ["partial", "late"]
                 ),
                 f"dropped {sum(own['dropped'] for own in books)}",
-                f"link {kbit_s} kbit/s",
+                f"link {kbit_s} kbit/s cores {cores}",
                 [node["shards"] for node in now["nodes"]],
+                [list((node["usage"] or {}).values()) for node in now["nodes"]],
                 flush=True,
             )
+        count_records(start)
     processes[-1].wait(60)
     time.sleep(5)
-    return start
+    count_records(start)
 
 
+signal.signal(signal.SIGTERM, signal.default_int_handler)
 try:
-    START = play()
+    play()
 finally:
     for process in processes:
         if process.poll() is None:
             process.kill()
             process.wait()
-FILES = f"'{FOLDER}/records/**/*.parquet'"
+    for group in filter(Path.exists, GROUPS):
+        group.rmdir()
 QUERY = f"""
-    select floor((epoch(last_seen) - {START}) / 60)::int as minute, count(*) as records, count_if(not partial) as whole,
-        count_if(not partial and epoch(last_modified) + 1 - epoch(last_seen) <= 30) as punctual
-    from read_parquet({FILES}, filename = true) join read_blob({FILES}) using (filename) group by 1 order by 1"""
+    select minute, sum(records) as records, sum(whole) as whole, sum(punctual) as punctual
+    from '{COUNTS}' as counts(minute, records, whole, punctual) group by 1 order by 1"""
 subprocess.run(["duckdb", "-csv", "-c", QUERY], check=True)
