@@ -1,5 +1,6 @@
 //! What a change may cost in accuracy: several builds of `crosstap` analyse the same files, and are scored against their truth.
 
+use std::collections::HashSet;
 use std::fmt;
 
 use anyhow::Result;
@@ -11,8 +12,8 @@ use crate::lab::{Scenario, Score, Verdict};
 use crate::variants::{Change, Variant};
 use crate::{Feed, Program, Records, pcap, peaks};
 
-/// Records, errors, and in the last two connections in 10,000.
-pub const COLUMNS: [&str; 18] = [
+/// Records, errors, and in the last three directions or connections in 10,000.
+pub const COLUMNS: [&str; 19] = [
     "left out for a gap",
     "left out as unwatched",
     "not one record",
@@ -29,6 +30,7 @@ pub const COLUMNS: [&str; 18] = [
     "lost after",
     "mean RTT, ms",
     "max RTT, ms",
+    "newly null",
     "min RTT close",
     "mean RTT close",
 ];
@@ -68,6 +70,8 @@ struct Sum {
     left_out: LeftOut,
     spoiled: Vec<String>,
     mended: usize,
+    /// Directions that lack a count which the baseline gave, since it is null or their record is not usable.
+    newly_null: usize,
 }
 
 /// The records that reports leave out only because some time seems to be missing.
@@ -137,7 +141,9 @@ impl Row {
                 pcap::write(&feed.packets, &files[files.len() - 1])?;
             }
             let mut baseline = None;
-            for (program, Sum { score: sum, left_out, spoiled, mended }) in programs.iter().zip(&mut sums) {
+            for (program, Sum { score: sum, left_out, spoiled, mended, newly_null }) in
+                programs.iter().zip(&mut sums)
+            {
                 let mut records = Records::from_program(program, &files)?;
                 left_out.take_from(&mut records);
                 let mut score = scenario.score(&records);
@@ -145,8 +151,13 @@ impl Row {
                 score.counts.packets.error *= u64::from(!scenario.name.contains("gro"));
                 sum.add(&score);
                 let verdicts = scenario.verdicts(&records);
-                for (before, after) in baseline.get_or_insert_with(|| verdicts.clone()).iter().zip(&verdicts)
-                {
+                let pairs = baseline.get_or_insert_with(|| verdicts.clone()).iter().zip(&verdicts);
+                let nulled = pairs
+                    .clone()
+                    .filter(|(before, after)| before.reported.is_some() && after.reported.is_none());
+                *newly_null +=
+                    nulled.map(|(_, after)| (after.id, after.column[0])).collect::<HashSet<_>>().len();
+                for (before, after) in pairs {
                     let (
                         &Verdict { id: (client, server, _), column: [way, column], truth, .. },
                         Some(before),
@@ -180,20 +191,21 @@ impl Row {
         (0..COLUMNS.len()).all(|column| self.passes_in(column))
     }
 
-    /// An error may grow by a tenth, and a share may fall by half a point.
+    /// An error may grow by a tenth, a share of close RTTs may fall by half a point, and nulls may grow by one.
     fn passes_in(&self, column: usize) -> bool {
         let (before, after) = (self.before[column], self.after[column]);
         match COLUMNS[column] {
             // It is the price of not knowing that the files are complete. Their errors are judged all the same.
             "left out as unwatched" => true,
             "packets" => after <= before + (before / 10).max(self.true_packets / 10_000),
+            "newly null" => after <= 100,
             "min RTT close" | "mean RTT close" => after + 50 >= before,
             _ => after <= before + before / 10,
         }
     }
 }
 
-fn cells(Sum { score, left_out, .. }: &Sum) -> Cells {
+fn cells(Sum { score, left_out, newly_null, .. }: &Sum) -> Cells {
     let share = |part: usize, all: usize| (10_000 * part / all.max(1)) as u64;
     let counts = &score.counts;
     [
@@ -213,6 +225,7 @@ fn cells(Sum { score, left_out, .. }: &Sum) -> Cells {
         counts.lost_after.error,
         score.mean_rtt_us.error / 1_000,
         score.max_rtt_us.error / 1_000,
+        share(*newly_null, 2 * score.connections),
         share(score.rtt_close, score.established),
         share(score.mean_rtt_close, score.established),
     ]
