@@ -88,13 +88,14 @@ fn behind_two_sprayed_layers_a_dsack_reports_what_another_tap_first_showed() {
 #[test]
 fn originals_at_a_trailing_sprayed_tap_prove_no_series() {
     // Tap C's clock is 200 ms ahead, so it shows originals after tap A has shown their retransmissions.
-    for taps in [&[A, C][..], &[A, C, D]] {
+    // The earlier run comes so soon that it passes for reordering.
+    for (taps, ms) in [&[A, C][..], &[A, C, D]].into_iter().flat_map(|taps| [(taps, 110.0), (taps, 60.0)]) {
         let tap = |index: u32| taps[index as usize % taps.len()];
         let originals = (0..120).map(|index| data(50.0 + f64::from(index) / 10.0, index).at(tap(index)));
-        let again = (60..120).map(|index| data(110.0 + f64::from(index) / 10.0, index));
+        let again = (60..120).map(|index| data(ms + f64::from(index) / 10.0, index));
         let sent = after_handshake(originals.chain(again).chain([ack(115.0, 120)]));
         let c2s = record(&shifted(&sent, C, 200.0)).c2s;
-        assert_eq!((c2s.packets, c2s.bytes), (182, 18_000), "{taps:?}");
+        assert_eq!((c2s.packets, c2s.bytes), (182, 18_000), "{taps:?} {ms}");
     }
 }
 
@@ -206,6 +207,26 @@ fn a_retransmission_of_its_neighbours_share_fills_no_hole_at_a_tap_of_a_layer() 
     };
     assert_eq!(resent_at(300.0).c2s.unclassified, Some(0));
     assert!(resent_at(9_000.0).partial_reasons.is_empty(), "it was not held up");
+}
+
+#[test]
+fn nor_does_it_at_the_tap_that_times_the_direction() {
+    let first =
+        [data(50.0, 0), data(51.0, 1).at(C), data(52.0, 2), data(53.0, 3).at(C), ack(60.0, 1), ack(63.0, 4)];
+    let sent = after_handshake(first.into_iter().chain([data(99.0, 4), data(100.0, 1)]));
+    let c2s = record(&Vec::from_iter(sent.iter().flat_map(|&own| [own, own.routed(own.tap + 4, 1.5)]))).c2s;
+    assert_eq!((c2s.retransmissions, c2s.unclassified), (Some(1), Some(0)));
+}
+
+#[test]
+fn newer_ip_ids_show_that_a_new_route_on_an_early_clock_retransmits() {
+    // Tap C's clock is 250 ms behind, so it shows the end of a recovery before the ACKs that led there.
+    let flight = (0..60).map(|index| data(50.0 + f64::from(index) / 10.0, index));
+    let again = (0..60).map(|index| data(400.0 + f64::from(index), index).at(if index < 40 { A } else { C }));
+    let sent =
+        dressed(after_handshake(flight.chain(again).chain([ack(435.0, 25), ack(470.0, 60)])), Headers::Ids);
+    let c2s = record(&shifted(&sent, C, -250.0)).c2s;
+    assert_eq!((c2s.bytes, c2s.retransmissions), (12_000, Some(60)));
 }
 
 #[test]

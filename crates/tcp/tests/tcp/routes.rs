@@ -152,6 +152,22 @@ fn each_reset_from_another_anycast_site_is_a_packet() {
     }
 }
 
+/// A proxy between taps A and C resends what is lost behind both. It gives a higher TTL to that, or `sets_all`.
+/// The server's packets come `back` past these taps.
+fn through_proxy(upload: &Upload, offset_ms: f64, sets_all: bool, back: &[TapId]) -> Record {
+    let mut next = 0;
+    seen(upload, offset_ms, |packet| {
+        let segment = packet.sighting.segment;
+        let is_resent = segment.len > 0 && segment.seq < next;
+        next = next.max(if segment.len > 0 { segment.seq } else { 0 });
+        let mut sightings = packet.along(route([&[A, C], back], packet), 2);
+        if let Some(second) = sightings.get_mut(1).filter(|_| sets_all || is_resent) {
+            *second = with_hops(*second, -4);
+        }
+        sightings.split_off(is_resent.into())
+    })
+}
+
 #[test]
 fn what_a_proxy_with_its_own_ttl_resends_was_lost_after_the_taps() {
     for ((upload, offset_ms), sets_all) in
@@ -159,17 +175,33 @@ fn what_a_proxy_with_its_own_ttl_resends_was_lost_after_the_taps() {
     {
         // A slow clock shows the first packet of so short an upload only after the other tap has shown the last.
         let upload = Upload { rtt_ms: if sets_all { 12.0 } else { 40.0 }, ..upload };
-        let mut next = 0;
-        let record = seen(&upload, offset_ms, |packet| {
-            let segment = packet.sighting.segment;
-            let is_resent = segment.len > 0 && segment.seq < next;
-            next = next.max(if segment.len > 0 { segment.seq } else { 0 });
-            let mut sightings = packet.along(route(SERIES, packet), 2);
-            sightings[1] = with_hops(sightings[1], if sets_all || is_resent { -4 } else { 0 });
-            sightings.split_off(is_resent.into())
-        });
+        let record = through_proxy(&upload, offset_ms, sets_all, &[C, A]);
         let expected = (upload.volume(), [Some(0), Some(0), Some(3)]);
         assert_eq!((volume(&record.c2s), losses(&record.c2s)), expected, "{upload:?} {offset_ms} {sets_all}");
+    }
+}
+
+#[test]
+fn what_a_proxy_resends_is_on_no_link_though_no_round_trip_orders_the_taps() {
+    for (upload, offset_ms) in cases(&[1]) {
+        let short = Upload { rtt_ms: 20.0, burst: 3, bursts: 1, ..upload.clone() };
+        for (upload, back) in [(&upload, &[A][..]), (&upload, &[C]), (&upload, &[B]), (&short, &[C, A])] {
+            let c2s = through_proxy(upload, offset_ms, true, back).c2s;
+            let found = (c2s.lost_between_taps.unwrap_or(0), c2s.lost_between, c2s.lost_after_tap);
+            assert_eq!(found, (0, None, Some(1)), "{upload:?} {offset_ms} {back:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn what_a_proxy_resends_is_on_no_link_though_no_tap_shows_the_receiver() {
+    for (upload, offset_ms) in cases(&[1]) {
+        assert_eq!(
+            through_proxy(&upload, offset_ms, true, &[]).c2s.lost_between,
+            None,
+            "a sound link is blamed"
+        );
     }
 }
 
@@ -220,6 +252,23 @@ fn a_sampled_mirror_beside_a_full_one_invents_no_loss_and_is_on_no_link() {
 }
 
 #[test]
+#[should_panic(expected = "samples count as retransmissions")]
+fn a_sampled_mirror_whose_clock_leads_by_round_trips_adds_no_retransmission() {
+    for (upload, one_in) in
+        Upload::all(&[3, 12]).into_iter().flat_map(|own| [2, 3, 4].map(|one_in| (own.clone(), one_in)))
+    {
+        let mut shown = 0u32;
+        let record = seen(&Upload { rtt_ms: 20.0, ..upload }, 120.0, |packet| {
+            let mut sightings = packet.along(route(SERIES, packet), 2);
+            shown += u32::from(packet.is_clients());
+            sightings.retain(|own| own.tap != A || (packet.is_clients() && shown.is_multiple_of(one_in)));
+            sightings
+        });
+        assert!(record.c2s.retransmissions <= Some(2), "samples count as retransmissions");
+    }
+}
+
+#[test]
 fn segments_that_a_cell_forwards_are_copies_at_either_tap_in_series_or_both() {
     // With neither an IP ID nor a timestamp, they look like retransmissions.
     for (upload, offset_ms) in cases(&[2]).filter(|(upload, _)| upload.has_ids || upload.has_timestamps) {
@@ -245,9 +294,47 @@ fn segments_that_a_cell_forwards_are_copies_at_either_tap_in_series_or_both() {
     }
 }
 
+/// The retransmissions of an upload in IPv6, in which a cell forwards segments 67 to 71 after 15 ms.
+/// Segment 2 is `late_ms` late.
+fn retransmissions_beside_handover(lost: &[u32], late_ms: f64) -> Option<u32> {
+    let [upload, ..] =
+        Upload::all(lost).map(|upload| Upload { has_ids: false, has_timestamps: true, ..upload });
+    let record = seen(&upload, 0.0, |packet| {
+        let segment = packet.sighting.segment;
+        match (segment.len > 0).then(|| (segment.seq - 1_000) / SEGMENT_BYTES) {
+            Some(2) => vec![packet.sighting.later(late_ms)],
+            Some(67..72) => vec![packet.sighting, packet.sighting.later(15.0)],
+            _ => vec![packet.sighting],
+        }
+    });
+    record.c2s.retransmissions
+}
+
+#[test]
+fn a_handover_after_a_repaired_loss_adds_no_retransmission() {
+    assert_eq!(retransmissions_beside_handover(&[2], 0.0), Some(1));
+}
+
+#[test]
+#[should_panic(expected = "forwarded segments count")]
+fn a_handover_on_a_path_that_has_reordered_adds_no_retransmission() {
+    assert_eq!(retransmissions_beside_handover(&[], 0.5), Some(0), "forwarded segments count");
+}
+
+#[test]
+#[should_panic(expected = "forwarded segments count")]
+fn a_handover_during_a_recovery_adds_no_retransmission() {
+    assert_eq!(retransmissions_beside_handover(&[62], 0.0), Some(1), "forwarded segments count");
+}
+
 #[test]
 fn behind_two_sprayed_layers_the_packets_are_right_or_the_record_is_marked() {
-    for ((upload, offset_ms), hops) in cases(&[]).flat_map(|case| [0, 1].map(|hops| (case.clone(), hops))) {
+    // Of the short upload, no tap lacks many bytes.
+    let shapes = [(0, 12, 8), (1, 12, 8), (0, 4, 2)];
+    for ((upload, offset_ms), (hops, burst, bursts)) in
+        cases(&[]).flat_map(|case| shapes.map(|shape| (case.clone(), shape)))
+    {
+        let upload = Upload { burst, bursts, ..upload };
         let mut hash = 1u32;
         let record = seen(&upload, offset_ms, |packet| {
             hash = hash.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
@@ -257,7 +344,9 @@ fn behind_two_sprayed_layers_the_packets_are_right_or_the_record_is_marked() {
             sightings[1] = with_hops(sightings[1], hops - 1);
             sightings
         });
-        let is_right = record.c2s.packets.abs_diff(98) + record.s2c.packets.abs_diff(97) <= 2;
+        let (packets, ..) = upload.volume();
+        let is_right =
+            record.c2s.packets.abs_diff(packets) + record.s2c.packets.abs_diff(packets - 1) <= packets / 40;
         let is_marked = record.partial_reasons.contains(PartialReason::Ambiguous);
         assert!(
             is_right || is_marked,

@@ -69,6 +69,11 @@ impl Fingerprint {
     pub(super) fn counts_up_from(self, earlier: Fingerprint) -> bool {
         earlier.ip_id != 0 && (1..=16).contains(&self.ip_id.wrapping_sub(earlier.ip_id))
     }
+
+    /// Whether this packet was sent after `earlier`, given that the sender's IP IDs count.
+    pub(super) fn is_numbered_after(self, earlier: Fingerprint) -> bool {
+        earlier.ip_id != 0 && (1..=MAX_IDS_APART).contains(&self.ip_id.wrapping_sub(earlier.ip_id))
+    }
 }
 
 #[inline(always)]

@@ -55,9 +55,20 @@ impl LatestPacket<'_> {
     /// Whether the receiver waits for bytes that have been retransmitted. That recovery may repeat others too, and a late
     /// clock shows the requests only afterwards.
     fn is_retransmission_awaited(&self) -> bool {
-        let byte_at = |ack: SeqNumber| Segment { seq: ack.0, len: 1, ..Segment::default() };
-        !self.context.was_resent
-            && self.context.ack.is_some_and(|ack| self.sender.stream.has_resent(&byte_at(ack)))
+        !self.context.was_resent && self.context.ack.is_some_and(|ack| self.has_resent_byte(ack))
+    }
+
+    fn has_resent_byte(&self, seq: SeqNumber) -> bool {
+        self.sender.stream.has_resent(&Segment { seq: seq.0, len: 1, ..Segment::default() })
+    }
+
+    /// Whether a recovery may be under way, in which the segment is the next to be retransmitted.
+    fn may_continue_recovery(&self, segment: &Segment) -> bool {
+        self.sender.stream.counters().retransmissions > 0
+            && !self.context.was_resent
+            && (self.context.ack.is_none()
+                || self.is_retransmission_awaited()
+                || self.has_resent_byte(segment.seq() - 1))
     }
 
     /// Whether it took much longer than the latest packet to reach the tap, on a path that keeps packets in order.
@@ -65,7 +76,7 @@ impl LatestPacket<'_> {
         let Some(newest) = self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) else { return false };
         // One that was asked for may have queued behind the latest packet. So may the next of a run of retransmissions.
         let may_go_on = (newest == segment.ts_val() && segment.end() != self.stream.next)
-            && (self.sender.stream.counters().retransmissions > 0 && !self.context.was_resent);
+            && self.may_continue_recovery(segment);
         let queued_us = if self.context.peer_repeats_ack || may_go_on { 0 } else { self.silence_us(segment) };
         let held_us = (newest - segment.ts_val()).saturating_mul(TICK_US).saturating_add(queued_us);
         (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us) && self.stream.counters().reordered == 0

@@ -54,6 +54,16 @@ impl Vantages {
             && later.peek().is_some()
             && later.all(|own| lacks(own.ttl) > span / PARTIAL_SHARE)
     }
+
+    /// Whether enough taps for two layers have one TTL, and about half of the direction's `sightings` are copies. That shows
+    /// layers also where no tap lacks many bytes. A route that has moved from one pair of taps to another has only two left.
+    fn are_bridged_layers(&self, sightings: u64) -> bool {
+        self.list.len() >= LEAST_VANTAGES
+            && self.series_score.is_proof()
+            && self.list.iter().all(|vantage| vantage.active && vantage.ttl == self.list[0].ttl)
+            && (sightings / 3..sightings - sightings / 3).contains(&self.copies)
+            && self.on_route().count() > 2
+    }
 }
 
 impl HalfConnection {
@@ -100,6 +110,10 @@ impl FullState {
         let is_uncounted = |side: &HalfConnection, peer| {
             side.vantages.as_ref().is_some_and(|own| own.list.len() > 2) && side.layers(peer).is_none()
         };
-        (low.is_layered() || high.is_layered()) && (is_uncounted(low, high) || is_uncounted(high, low))
+        let is_layered = |side: &HalfConnection| {
+            side.is_layered()
+                || side.vantages.as_ref().is_some_and(|own| own.are_bridged_layers(side.sightings))
+        };
+        (is_layered(low) || is_layered(high)) && (is_uncounted(low, high) || is_uncounted(high, low))
     }
 }

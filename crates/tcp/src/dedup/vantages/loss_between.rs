@@ -9,9 +9,9 @@ use std::cmp::Reverse;
 use crosstap_packet::{Flags, Segment, TapId};
 use smallvec::SmallVec;
 
-use super::route::{Hop, UNSEEN_FLIGHT};
+use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
 use super::{Extras, Vantage, Vantages};
-use crate::connection::HalfConnection;
+use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{CaptureLoss, Context, SequenceCounters, Stream};
 use crate::stored::{Reader, Stored, stored_struct};
@@ -117,6 +117,9 @@ impl Vantages {
         if !hops.is_empty() && self.all_lack_much_of(union) {
             return None;
         }
+        if hops.iter().any(|hop| self.may_hide_proxy(hop, peer)) {
+            return None;
+        }
         let losses = self.losses(&hops, peer.highest_ack());
         // Of equals, the one nearest the sender. The list's own order would depend on when the links were booked.
         let place = |link: Link| hops.iter().position(|hop| hop.link() == link).unwrap_or(usize::MAX);
@@ -125,6 +128,22 @@ impl Vantages {
         let unnamed = self.extras.as_ref().filter(|_| sees_all).map_or(0, |extras| extras.lost_syns);
         let lost = losses.iter().fold(unnamed, |sum, &(_, lost)| sum.saturating_add(lost));
         Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst) })
+    }
+
+    /// Whether a link's repeats may be those of a proxy between its taps, whose fresh TTL puts them in the wrong order.
+    /// The receiver has reported a hole, so the last tap before it must have shown a hole or a repeat. But the tap
+    /// that is taken for downstream has shown neither.
+    fn may_hide_proxy(&self, hop @ Hop { up, down, .. }: &Hop, peer: &HalfConnection) -> bool {
+        let is_flawless = |stream: &Stream| {
+            let SequenceCounters { retransmissions, reordered, unclassified, .. } = stream.counters();
+            [retransmissions, reordered, unclassified, stream.capture_loss().count] == [0; 4]
+                && stream.holes().next().is_none()
+        };
+        peer.has(SeenFlags::SACK)
+            && is_flawless(&down.stream)
+            && !down.is_cut_off()
+            && order_by_round_trip(up, down, peer.vantages.as_deref()) == 0
+            && self.lost_on(hop, peer.highest_ack()) > 0
     }
 
     pub fn has_crossed_link(&self) -> bool {

@@ -391,8 +391,10 @@ impl HalfConnection {
             // sprayed tap, the hole was only another tap's share.
             let owes_none =
                 vantage.stream.counters().retransmissions >= self.stream.counters().retransmissions;
-            let ack_is_timely =
-                context.ack_is_timely || (acks_are_timely && own.repeated == 0 && owes_none && !is_sprayed);
+            let ack_is_timely = match own.repeated {
+                0 => acks_are_timely && (timed || owes_none) && !is_sprayed,
+                _ => context.ack_is_timely,
+            };
             vantage.stream.count(segment, &own, false, &Context { ack_is_timely, ..context });
             let repeated_before = self.stream.counters().repeated_bytes;
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));

@@ -201,14 +201,7 @@ impl Vantages {
     /// Positive if `own` is upstream of `other`. Any one sign can mislead, so two outweigh the third: a middlebox may
     /// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
     fn upstream_votes(&self, own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
-        // The offset between two clocks is in both directions' delays, and so not in their difference.
-        let round_trip_us = peer.and_then(|peer| {
-            let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
-            let back_us = timing(own.tap)?.after(timing(other.tap)?)?;
-            Some(i64::from(other.timing.after(own.timing)?) + i64::from(back_us))
-        });
-        let by_time =
-            round_trip_us.filter(|us| us.abs() >= LEAST_ROUND_TRIP_US).map_or(0, i64::signum) as i32;
+        let by_time = order_by_round_trip(own, other, peer);
         // A new TTL may have reached only one of the two so far.
         let ttl = |vantage: &Vantage| {
             let formers = self.extras.iter().filter(|_| own.missed != other.missed && own.tap != other.tap);
@@ -223,4 +216,15 @@ impl Vantages {
         let is_borne_out = down.is_cut_off() || filled_behind(up, down) > 0;
         6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
     }
+}
+
+/// 1 if the round trip between two taps shows that `own` is upstream, -1 if `other` is, and 0 if it is unknown or too short.
+pub(super) fn order_by_round_trip(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
+    // The offset between two clocks is in both directions' delays, and so not in their difference.
+    let round_trip_us = peer.and_then(|peer| {
+        let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
+        let back_us = timing(own.tap)?.after(timing(other.tap)?)?;
+        Some(i64::from(other.timing.after(own.timing)?) + i64::from(back_us))
+    });
+    round_trip_us.filter(|us| us.abs() >= LEAST_ROUND_TRIP_US).map_or(0, i64::signum) as i32
 }

@@ -185,10 +185,13 @@ impl Vantages {
     }
 
     /// Whether a sprayed vantage trails, and may yet show the originals of a run of retransmissions that the others have
-    /// shown. Those originals repeat bytes in order, as copies would.
+    /// shown. Those originals repeat bytes in order, as copies would. An early run has passed for reordering.
     fn awaits_originals(&self, own: &Vantage, sender: &HalfConnection) -> bool {
         let counters = sender.stream.counters();
-        let unmatched = counters.unclassified.saturating_add(counters.retransmissions_into_holes());
+        let unmatched = counters
+            .unclassified
+            .saturating_add(counters.retransmissions_into_holes())
+            .saturating_add(counters.reordered);
         sender.has(SeenFlags::SPRAYED) && own.lag > 0 && !self.in_series() && unmatched >= LEAST_RUN
     }
 
@@ -217,12 +220,15 @@ impl Vantages {
                 let acked = if joins { 0 } else { ack.offset_from(own.stream.start).max(0) };
                 segment.seq().offset_from(ack) <= acked.saturating_mul(2)
             });
+            // Where an early clock hides those acknowledgements, the IP IDs can still show that it is no copy.
+            let has_newer_id = !sender.traits.ids_may_be_random()
+                && others().all(|(_, vantage)| fingerprint.is_numbered_after(vantage.fingerprint));
             // A timeout can move a sender to another route, where it goes over its unacknowledged bytes again
             // while the old route stays silent.
             let has_moved = segment.len > 0
                 && sender.has(SeenFlags::ANY_SYN)
                 && !self.in_series()
-                && is_in_slow_start
+                && (is_in_slow_start || has_newer_id)
                 && self.overlap_at(at).is_none()
                 && match joins {
                     true => sighting.ends_timeout,
