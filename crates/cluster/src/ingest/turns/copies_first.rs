@@ -2,7 +2,7 @@
 //!
 //! While taps have a backlog, they fill the link, and the copies get only their streams' share. If that is less than the
 //! analysis produces, copies queue up, time out and are sent again, and in the end nothing is committed. So fewer taps may
-//! send while a peer's copies arrive without a break.
+//! send while many peers' copies arrive without a break.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +17,10 @@ const BREAK_US: u64 = 5 * COPY_NOTICE_US / 2;
 const HALVING_US: u64 = SECOND / 2;
 const DOUBLING_US: u64 = 8 * SECOND;
 const MOST_HALVINGS: u32 = 3;
+/// A full link holds up more than one in this many of the peers that send copies. Fewer are slow for reasons of their own.
+const QUEUEING_ONE_IN: usize = 4;
+/// A peer counts as one that sends copies for this long after its last notice.
+const SENDING_US: u64 = 6 * SECOND;
 
 #[derive(Default)]
 pub(super) struct CopiesFirst {
@@ -34,9 +38,15 @@ impl CopiesFirst {
         if now - std::mem::replace(last, now) > BREAK_US.max(for_us) {
             *first = now;
         }
-        if now - *first >= QUEUEING_US && now - self.changed_at >= HALVING_US {
+        if now - *first >= QUEUEING_US && now - self.changed_at >= HALVING_US && self.are_many_queueing(now) {
             (self.halvings, self.changed_at) = (MOST_HALVINGS.min(self.halvings + 1), now);
         }
+    }
+
+    fn are_many_queueing(&self, now: SteadyTime) -> bool {
+        let sending = self.arriving.values().filter(|&&(_, last)| now - last < SENDING_US);
+        let queueing = sending.clone().filter(|&&(first, last)| last - first >= QUEUEING_US);
+        queueing.count() * QUEUEING_ONE_IN > sending.count()
     }
 
     pub fn tick(&mut self, now: SteadyTime) {
@@ -92,6 +102,21 @@ mod tests {
             copies.handle_arriving(NodeId(1), second * SECOND, SteadyTime::from_micros(second * SECOND))
         });
         assert!(copies.is_in_force());
+    }
+
+    #[test]
+    fn a_few_slow_peers_among_many_do_not_pass_for_a_full_link() {
+        let is_in_force = |slow_peers: u16| {
+            let mut copies = CopiesFirst::default();
+            for tick in 0..50 {
+                let now = SteadyTime::ZERO + tick * COPY_NOTICE_US;
+                // The other peers' copies take a fifth of each commit interval.
+                let arriving = if tick % 10 < 2 { 18 } else { slow_peers };
+                (0..arriving).for_each(|peer| copies.handle_arriving(NodeId(peer), COPY_NOTICE_US, now));
+            }
+            copies.is_in_force()
+        };
+        assert_eq!([1, 4, 5].map(is_in_force), [false, false, true]);
     }
 
     #[test]
