@@ -6,8 +6,9 @@
 use std::io::{Cursor, Read, Write};
 
 use crosstap_capture::{CaptureError, CaptureFile, Compression, Contents};
+use crosstap_timing::CaptureTime;
 
-type Frames = Vec<(u64, (u16, u32, Vec<u8>))>;
+type Frames = Vec<(CaptureTime, (u16, u32, Vec<u8>))>;
 
 /// The frames, and whether the capture ended cleanly.
 fn read(file: Result<CaptureFile, CaptureError>) -> (Frames, bool) {
@@ -67,7 +68,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(whole, read(CaptureFile::from_reader("pipe", Box::new(Cursor::new(frames)))));
     }
     if let Ok(listed) = Contents::read(Box::new(Cursor::new(input.to_vec()))) {
-        assert_eq!(listed.interfaces.iter().map(|(_, order)| order.frames).sum::<u64>(), whole.0.len() as u64);
+        assert_eq!(
+            listed.interfaces.iter().map(|(_, order)| order.frames).sum::<u64>(),
+            whole.0.len() as u64
+        );
     }
     assert_eq!((contents(file.0), file.1), (contents(whole.0), whole.1));
 });

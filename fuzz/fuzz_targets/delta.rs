@@ -3,21 +3,22 @@
 
 #![no_main]
 
+use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_fuzz::{RULES, START_US, Script};
 use crosstap_packet::{Packet, TapId};
 use crosstap_slice::Encoder;
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_timing::{CaptureTime, Micros};
 
 const HASH_KEY: [u8; 16] = [7; 16];
-const STEP_US: u64 = 250_000;
+const STEP_US: Micros = Micros::from_millis(250);
 
-fn step_of(packet: &(TapId, Packet)) -> u64 {
-    packet.1.segment.time_us / STEP_US
+fn step_of(packet: &(TapId, Packet)) -> CaptureTime {
+    packet.1.segment.time_us.floor(STEP_US)
 }
 
 /// Analyses the packets of one step, and adds the records that close to `records`.
 fn analyse(tracker: &mut Tracker, packets: &[(TapId, Packet)], records: &mut Vec<String>) {
-    let start_us = step_of(&packets[0]) * STEP_US;
+    let start_us = step_of(&packets[0]);
     let mut slices = Vec::new();
     for tap in 0..Script::TAPS {
         let own: Vec<Packet> =
@@ -32,7 +33,7 @@ fn analyse(tracker: &mut Tracker, packets: &[(TapId, Packet)], records: &mut Vec
     tracker.advance(start_us + STEP_US, out);
 }
 
-fn run_to_end(mut tracker: Tracker, steps: &[&[(TapId, Packet)]], end_us: u64) -> Vec<String> {
+fn run_to_end(mut tracker: Tracker, steps: &[&[(TapId, Packet)]], end_us: CaptureTime) -> Vec<String> {
     let mut records = Vec::new();
     steps.iter().for_each(|packets| analyse(&mut tracker, packets, &mut records));
     tracker.finish(end_us, &mut |record: &_| records.push(format!("{record:?}")));
@@ -51,7 +52,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let script = Script::new(input);
     let steps: Vec<_> = script.packets.chunk_by(|a, b| step_of(a) == step_of(b)).collect();
     let Some(last) = script.packets.last() else { return };
-    let end_us = (step_of(last) + 1) * STEP_US;
+    let end_us = step_of(last) + STEP_US;
     let (before, after) = steps.split_at(steps.len().div_ceil(2));
     let mut tracker = Tracker::new(RULES, HASH_KEY);
     tracker.keep_deltas();

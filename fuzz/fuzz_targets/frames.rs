@@ -4,6 +4,7 @@
 #![no_main]
 
 use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parsed, Parser, TcpSearch};
+use crosstap_timing::{CaptureTime, Micros};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((file_header, mut rest)) = input.split_first_chunk::<24>() else { return };
@@ -13,7 +14,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let word = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]);
         let data;
         (data, rest) = after.split_at(after.len().min(word(2) as usize));
-        let time_us = u64::from(word(0)) * 1_000_000 + u64::from(word(1));
+        let time_us = CaptureTime::from_secs(word(0).into()) + Micros::from_narrow(word(1));
         let frame = Frame { time_us, link_type, wire_len: word(3), data };
 
         let outcome = parser.parse(&frame);

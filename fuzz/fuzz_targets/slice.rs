@@ -11,9 +11,10 @@ use crosstap_fuzz::{START_US, Script};
 use crosstap_packet::Packet;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, Encoder, Slice, SpoolReader, SpoolWriter, check, runs};
+use crosstap_timing::{CaptureTime, Micros};
 
-const STEP_US: u64 = 2_000_000;
-const END_US: u64 = START_US + STEP_US;
+const STEP_US: Micros = Micros::from_secs(2);
+const END_US: CaptureTime = START_US.plus(STEP_US);
 
 fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
     let counted = check(bytes).ok()?;
@@ -21,14 +22,16 @@ fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
     for run in runs(bytes, START_US..END_US) {
         let own: Vec<_> = run.segments().collect();
         assert!(own.len() == run.packets as usize && own.is_sorted_by_key(|item| item.time_us));
-        assert!(
-            own.iter().all(|item| (START_US..END_US).contains(&item.time_us))
-        );
+        assert!(own.iter().all(|item| (START_US..END_US).contains(&item.time_us)));
         items.extend(own.into_iter().map(|segment| Packet { key: run.key, segment }));
     }
     assert_eq!(items.len() as u32, counted);
 
-    let rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+    let rules = Rules {
+        idle_timeout_us: Micros::from_secs(18),
+        resume_window_us: Micros::from_secs(600),
+        max_skew_us: Micros::from_millis(250),
+    };
     let (mut tracker, mut sightings) = (Tracker::new(rules, [0; 16]), 0);
     let mut count = |record: &Record| sightings += record.c2s.sightings + record.s2c.sightings;
     tracker.analyse(&mut Scratch::default(), START_US..END_US, &[(0, bytes), (1, bytes)], &mut count);
@@ -40,7 +43,8 @@ fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
 /// A spool's reader also takes slices of versions 1 and 2.
 fn through_a_spool(bytes: &[u8]) -> Option<Batch> {
     let slices = vec![Slice { shard: 0, packets: 0, bytes: bytes.to_vec().into() }];
-    let (mut file, batch) = (Vec::new(), Batch { from_us: START_US, to_us: END_US, slices, ..Batch::default() });
+    let (mut file, batch) =
+        (Vec::new(), Batch { from_us: START_US, to_us: END_US, slices, ..Batch::default() });
     SpoolWriter::new(&mut file, STEP_US).unwrap().append(&batch).unwrap();
     let mut reader = SpoolReader::new(Cursor::new(file)).unwrap();
     let entry = reader.next_entry().unwrap().unwrap();

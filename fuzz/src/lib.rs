@@ -4,9 +4,14 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, TapId};
 use crosstap_tcp::Rules;
+use crosstap_timing::{CaptureTime, Micros};
 
-pub const START_US: u64 = 1_800_000_000_000_000;
-pub const RULES: Rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+pub const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+pub const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::from_millis(250),
+};
 
 /// Packets on a few keys, in time order, and some damage to do to whatever is made of them.
 pub struct Script<'a> {
@@ -41,9 +46,9 @@ fn number(byte: u8) -> u32 {
     }
 }
 
-fn packet(bytes: &[u8; 12], time_us: &mut u64) -> (TapId, Packet) {
+fn packet(bytes: &[u8; 12], time_us: &mut CaptureTime) -> (TapId, Packet) {
     let &[who, wait, flags, marks, seq, ack, len, ts_val, ts_ecr, sack, window, id] = bytes;
-    *time_us += u64::from(number(wait) % (1 << 25));
+    *time_us += Micros::from_narrow(number(wait) % (1 << 25));
     let ip: IpAddr = if who & 1 == 0 { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
     let ends = [SocketAddr::new(ip, 80), SocketAddr::new(ip, 1000 + u16::from(who >> 1 & 7))];
     let from = usize::from(who >> 4 & 1);
@@ -67,6 +72,6 @@ fn packet(bytes: &[u8; 12], time_us: &mut u64) -> (TapId, Packet) {
         flags,
         marks,
         sender,
-        };
+    };
     (TapId::from(who >> 5), Packet { key, segment })
 }

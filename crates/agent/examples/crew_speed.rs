@@ -10,7 +10,7 @@ use crosstap_agent::Crew;
 use crosstap_packet::Frame;
 use crosstap_protocol::clock::{ClockGuard, Estimate, Reading};
 use crosstap_slice::Sharding;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};
 use crosstap_traffic::{Block, Profile, Traffic};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -27,9 +27,14 @@ fn cpu_ns() -> [i64; 2] {
         .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec)
 }
 
-fn true_clocks(wall_us: u64) -> Reading {
-    let cluster = Estimate { offset_us: 0, transit_us: 0 };
-    Reading { steady: SteadyTime::from_micros(wall_us), wall_us, has_stepped: false, cluster }
+fn true_clocks(now_us: CaptureTime) -> Reading {
+    let cluster = Estimate { offset_us: SignedMicros::ZERO, transit_us: Micros::ZERO };
+    Reading {
+        steady: SteadyTime::ZERO + now_us.since_zero(),
+        wall_us: now_us.as_wall(),
+        has_stepped: false,
+        cluster,
+    }
 }
 
 fn main() -> anyhow::Result<()> {
@@ -44,7 +49,7 @@ fn main() -> anyhow::Result<()> {
     let mut guard = ClockGuard::new(sharding, 2 * SECOND, SECOND / 4, true_clocks(start_us), start_us);
     guard.set_sealing_threads(Crew::spare_cores());
     let (began, began_cpu_ns, mut batched) = (Instant::now(), cpu_ns(), 0);
-    for shift_us in (0..LAPS).map(|lap| lap * profile.duration().as_micros() as u64) {
+    for shift_us in (0..LAPS).map(|lap| lap * Micros::from_duration(profile.duration())) {
         for round in frames.chunks(ROUND_FRAMES) {
             let some = |places: std::ops::Range<usize>| {
                 places.map(move |at| {

@@ -12,6 +12,7 @@ use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
 use crosstap_protocol::tap_buffer::{Capacity, MAX_SLICE_BYTES, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
+use crosstap_timing::Micros;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
@@ -24,9 +25,9 @@ use crate::source::{Slicing, Source};
 use crate::spool::{self, Kind, Place, Spool};
 
 /// How often the supervisor looks at the request to stop and at the spool's state. All else wakes it.
-const ROUND: Duration = Duration::from_micros(crosstap_timing::HEARTBEAT_US);
+const ROUND: Duration = crosstap_timing::HEARTBEAT_US.to_duration();
 /// How long a live tap that has stopped waits for its acks. A failover fits in it.
-const FINAL_ACK_WAIT: Duration = Duration::from_micros(crosstap_timing::FINAL_ACK_WAIT_US);
+const FINAL_ACK_WAIT: Duration = crosstap_timing::FINAL_ACK_WAIT_US.to_duration();
 /// How long a recorded tap tries to reach its first node. A live one never gives up.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -72,10 +73,10 @@ impl Agent {
         let credentials = credentials.with_context(|| format!("no credentials for tap {name}"))?;
         let slicing = Slicing {
             sharding: Sharding::new(credentials.hash_key(), config.shards),
-            step_us: config.batch.as_micros() as u64,
+            step_us: Micros::from_duration(config.batch),
             room: StepRoom::beside(options.capacity.bytes()),
-            max_skew_us: config.max_skew.as_micros() as u64,
-            max_lag_us: config.max_lag.as_micros() as u64,
+            max_skew_us: Micros::from_duration(config.max_skew),
+            max_lag_us: Micros::from_duration(config.max_lag),
         };
         let hello = Hello {
             feed: source.feed(),
@@ -358,11 +359,14 @@ fn fails_by_refusals(hello: Hello, counted: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_timing::MICROSECOND;
+
     use super::*;
 
     #[test]
     fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
-        let fails = |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step_us: 1, span: None }, 0);
+        let fails =
+            |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step_us: MICROSECOND, span: None }, 0);
         assert_eq!([true, false].map(fails), [false, true]);
     }
 }

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use crosstap_config::{Config, NodeEntry};
+use crosstap_timing::CaptureTime;
 use tokio::runtime::Runtime;
 
 use crate::agent::{Agent, Options, Outcome};
@@ -69,7 +70,7 @@ impl Fleet {
     }
 
     /// The watermark of the slowest tap whose input has not ended.
-    pub fn watermark_us(&self) -> Option<u64> {
+    pub fn watermark_us(&self) -> Option<CaptureTime> {
         let states = self.taps_shared.iter().map(|shared| shared.state.lock());
         states.filter(|state| !state.finished).map(|state| state.buffer.captured_us()).min()
     }

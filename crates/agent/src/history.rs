@@ -9,6 +9,7 @@ use crosstap_host::clock::wall_us;
 use crosstap_protocol::messages::{Hello, TapCounters};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_slice::Batch;
+use crosstap_timing::{CaptureTime, WallTime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -25,23 +26,29 @@ pub struct Line {
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// An agent began. The tap's lines up to its next `Start` are that agent's.
-    Start { version: u32, feed: u64, live: bool, wall_us: u64 },
+    Start { version: u32, feed: u64, live: bool, wall_us: WallTime },
     /// Written before any node can see the batch. `slices` holds pairs of shard and packets.
-    Pushed { from_us: u64, to_us: u64, lossy: bool, slices: Vec<(u16, u32)>, wall_us: u64 },
+    Pushed {
+        from_us: CaptureTime,
+        to_us: CaptureTime,
+        lossy: bool,
+        slices: Vec<(u16, u32)>,
+        wall_us: WallTime,
+    },
     /// Written a moment after `wall_us`, so an agent that is killed may leave its last acks out.
     #[serde(rename = "answer")]
     Ack {
         shard: u16,
-        step_us: u64,
+        step_us: CaptureTime,
         packets: u32,
         #[serde(rename = "verdict", with = "AckStatusName")]
         status: AckStatus,
-        wall_us: u64,
+        wall_us: WallTime,
     },
     End {
         #[serde(rename = "books")]
         counters: TapCounters,
-        wall_us: u64,
+        wall_us: WallTime,
     },
 }
 

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
 use crosstap_protocol::tap_buffer::TapBuffer;
+use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
 
 /// Every note is padded to this length, so that one write replaces the whole of the one before.
@@ -19,11 +20,11 @@ pub struct HoldNote {
     pub tap: String,
     pub feed: u64,
     /// From this capture time on it has every packet. `None` unless its latest batch is whole, and once it no longer holds.
-    pub from_us: Option<u64>,
+    pub from_us: Option<CaptureTime>,
     /// The end of its latest batch.
-    pub until_us: u64,
+    pub until_us: CaptureTime,
     /// For how long its buffer can hold traffic like the present. `None` if there is none.
-    pub lasts_us: Option<u64>,
+    pub lasts_us: Option<Micros>,
 }
 
 impl HoldNote {

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use crosstap_net::{Link, Reader, Retry, Session, Target, Writer};
 use crosstap_protocol::messages::{self, ToTap};
+use crosstap_timing::{MICROSECOND, Micros};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -13,15 +14,15 @@ use crate::link_log::{LinkLog, Trouble};
 use crate::shared::Shared;
 
 /// A node sends more than a message a second, so a link that is silent for this long is dead.
-pub const LINK_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::LINK_TIMEOUT_US);
+pub const LINK_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT_US.to_duration();
 /// Idle links wake at multiples of this on the wall clock. So all of a process's do so together, and a node gets the
 /// heartbeats of many taps in one wake-up.
-const WAKE_GRID_US: u64 = crosstap_timing::TRANSMIT_POLL_US;
+const WAKE_GRID_US: Micros = crosstap_timing::TRANSMIT_POLL_US;
 /// Messages that are ready together leave in one write, until it is this large.
 const SMALL_WRITE_BYTES: usize = 4 << 10;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// A handshake that took longer than this allows was held up by something other than distance.
-const MAX_TRANSIT_US: u64 = 200_000;
+const MAX_TRANSIT_US: Micros = Micros::from_millis(200);
 
 /// Carries messages between the tap's buffer and one node, for as long as its task runs.
 pub struct NodeSession {
@@ -68,7 +69,7 @@ impl Session for NodeSession {
         let (shared, node) = (&*self.shared, self.node);
         // An upper bound on the time that a message spends on the link.
         let transit_us =
-            MAX_TRANSIT_US.min(handshake.as_micros() as u64 / crosstap_timing::HANDSHAKE_ROUND_TRIPS);
+            MAX_TRANSIT_US.min(Micros::from_duration(handshake) / crosstap_timing::HANDSHAKE_ROUND_TRIPS);
         let name = {
             let mut state = shared.state.lock();
             state.incompatible_nodes.remove(&node);
@@ -126,7 +127,7 @@ async fn receive(
     shared: &Shared,
     node: usize,
     mut reader: Reader,
-    transit_us: u64,
+    transit_us: Micros,
     mut handle_heard: impl FnMut(bool),
 ) -> io::Result<()> {
     loop {
@@ -171,5 +172,5 @@ async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Noti
 fn until_heartbeat(shared: &Shared, node: usize) -> Duration {
     let (due, now) = (shared.state.lock().buffer.next_heartbeat(node), crosstap_host::clock::steady());
     let wall_us = crosstap_host::clock::wall_us();
-    Duration::from_micros((wall_us + due.saturating_since(now) + 1).next_multiple_of(WAKE_GRID_US) - wall_us)
+    ((wall_us + due.saturating_since(now) + MICROSECOND).ceil(WAKE_GRID_US) - wall_us).to_duration()
 }

@@ -8,6 +8,7 @@ use crosstap_protocol::clock::{ClusterClock, Guess, Reading};
 use crosstap_protocol::messages::{Hello, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
 use crosstap_slice::{Batch, Slice};
+use crosstap_timing::{CaptureTime, Micros};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
@@ -20,7 +21,7 @@ use crate::unnamed_tunnels::UnnamedTunnels;
 pub struct Shared {
     pub name: String,
     pub hello: Hello,
-    max_skew_us: u64,
+    max_skew_us: Micros,
     pub history: Option<History>,
     pub state: Mutex<State>,
     /// Signalled when the source or the supervisor should look at the state again.
@@ -47,7 +48,7 @@ pub struct State {
     /// Whether a silence of the capture would be a gap. `None` if the source does not watch for darkness.
     pub is_busy: Option<bool>,
     /// The `max-lag` in force, once a node has told it.
-    pub max_lag_us: Option<u64>,
+    pub max_lag_us: Option<Micros>,
     /// The source is to stop.
     pub closing: bool,
     /// How the source ended, once it has.
@@ -68,10 +69,10 @@ pub struct State {
 impl State {
     /// From when on another agent delivers the tap's packets if this one ends now: its successor, or the predecessor
     /// that it has not replaced yet. A successor that has met no node cannot know that it has one.
-    pub fn other_agent_from_us(&self) -> Option<u64> {
+    pub fn other_agent_from_us(&self) -> Option<CaptureTime> {
         let has_predecessor =
             self.buffer.waits_for_predecessor() || (self.buffer.is_holding() && self.awaits_upgrade);
-        self.buffer.replaced_from_us().or(has_predecessor.then_some(0))
+        self.buffer.replaced_from_us().or(has_predecessor.then_some(CaptureTime::ZERO))
     }
 
     pub fn take_pending_writes(&mut self) -> PendingWrites {
@@ -111,8 +112,8 @@ pub enum End {
     Clean,
     /// A capture has been read whole. See [`TapBuffer::finish_capture`].
     Captured {
-        covers_until_us: u64,
-        missing_from_us: Option<u64>,
+        covers_until_us: CaptureTime,
+        missing_from_us: Option<CaptureTime>,
     },
     /// The rest of the input could not be read.
     Broken,
@@ -127,7 +128,7 @@ impl Shared {
         hello: Hello,
         buffer: TapBuffer,
         history: Option<History>,
-        max_skew_us: u64,
+        max_skew_us: Micros,
     ) -> Shared {
         let state = State {
             buffer,
@@ -258,7 +259,7 @@ impl Shared {
         Some(message)
     }
 
-    pub fn handle_message(&self, node: usize, message: ToTap, transit_us: u64) {
+    pub fn handle_message(&self, node: usize, message: ToTap, transit_us: Micros) {
         let state = &mut *self.state.lock();
         let mut wakes = !matches!(
             message,

@@ -10,6 +10,7 @@ use anyhow::Context;
 use crosstap_host::clock::wall_us;
 use crosstap_protocol::messages::SpoolState;
 use crosstap_slice::{Batch, Slice, tap_of_spool};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::spool_file::SpoolFile;
 
@@ -37,7 +38,7 @@ impl Kind {
 /// Where a slice belongs in the spool.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
-    pub step_start_us: u64,
+    pub step_start_us: CaptureTime,
     pub kind: Kind,
 }
 
@@ -45,7 +46,7 @@ pub struct Place {
 pub struct Spool {
     dir: PathBuf,
     tap: String,
-    step_us: u64,
+    step_us: Micros,
     limit_bytes: u64,
     /// What the limit leaves, as far as known without looking at the directory again.
     room_bytes: u64,
@@ -65,7 +66,7 @@ pub fn prepare(dir: &Path) -> anyhow::Result<()> {
 
 impl Spool {
     /// `limit_bytes` covers all of the tap's files in `dir`, whatever their kind and whoever wrote them.
-    pub fn new(dir: &Path, tap: &str, step_us: u64, limit_bytes: u64) -> Spool {
+    pub fn new(dir: &Path, tap: &str, step_us: Micros, limit_bytes: u64) -> Spool {
         let (dir, tap) = (dir.into(), tap.into());
         Spool {
             dir,
@@ -143,7 +144,7 @@ impl Spool {
         {
             file.bytes() - before_bytes
         } else {
-            let name = format!("{}.{}.{}.spool", self.tap, wall_us(), kind.as_str());
+            let name = format!("{}.{}.{}.spool", self.tap, wall_us().as_micros(), kind.as_str());
             let file = SpoolFile::create(&self.dir, &name, self.step_us, batch)?;
             tracing::warn!(tap = self.tap, "keeping {} packets in {}", kind.as_str(), file.path.display());
             let bytes = file.bytes();
@@ -168,9 +169,11 @@ impl Spool {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_timing::MILLISECOND;
+
     use super::*;
 
-    fn slice(step_start_us: u64) -> Vec<(Place, Slice)> {
+    fn slice(step_start_us: CaptureTime) -> Vec<(Place, Slice)> {
         vec![(
             Place { step_start_us, kind: Kind::Lost },
             Slice { shard: 0, packets: 10, bytes: vec![0; 1000].into() },
@@ -180,20 +183,20 @@ mod tests {
     #[test]
     fn a_full_spool_keeps_its_files_and_goes_on_once_they_are_removed() {
         let dir = tempfile::tempdir().unwrap();
-        let mut spool = Spool::new(dir.path(), "a", 1000, 3500);
-        (0..10).for_each(|step| spool.keep(slice(step * 1000)));
+        let mut spool = Spool::new(dir.path(), "a", MILLISECOND, 3500);
+        (0..10).for_each(|step| spool.keep(slice(CaptureTime::from_millis(step))));
         assert_eq!(spool.packets, 30);
         assert_eq!(spool.review(0), SpoolState { full: true, unspooled: 70 });
 
-        let mut successor = Spool::new(dir.path(), "a", 1000, 3500);
-        successor.keep(slice(0));
+        let mut successor = Spool::new(dir.path(), "a", MILLISECOND, 3500);
+        successor.keep(slice(CaptureTime::ZERO));
         assert_eq!(successor.packets, 0);
 
         let files: Vec<_> = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path()).collect();
         assert_eq!(files.len(), 1);
         fs::remove_file(&files[0]).unwrap();
         assert_eq!(spool.review(5), SpoolState { full: false, unspooled: 75 });
-        spool.keep(slice(0));
+        spool.keep(slice(CaptureTime::ZERO));
         assert_eq!(spool.packets, 40);
     }
 
@@ -213,19 +216,19 @@ mod tests {
     #[test]
     fn a_file_that_was_removed_moved_or_emptied_is_not_written_again() {
         let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let mut spool = Spool::new(dir.path(), "a", 1000, 1 << 20);
-        spool.keep(slice(0));
+        let mut spool = Spool::new(dir.path(), "a", MILLISECOND, 1 << 20);
+        spool.keep(slice(CaptureTime::ZERO));
         fs::remove_file(&files(dir.path())[0]).unwrap();
-        spool.keep(slice(1000));
+        spool.keep(slice(CaptureTime::from_millis(1)));
         assert_eq!(entries(dir.path()), [1]);
 
         fs::rename(&files(dir.path())[0], elsewhere.path().join("kept")).unwrap();
-        (2..4).for_each(|step| spool.keep(slice(step * 1000)));
+        (2..4).for_each(|step| spool.keep(slice(CaptureTime::from_millis(step))));
         assert_eq!([entries(dir.path()), entries(elsewhere.path())], [[2], [1]]);
 
         let emptied = files(dir.path()).remove(0);
         fs::write(&emptied, "").unwrap();
-        spool.keep(slice(4000));
+        spool.keep(slice(CaptureTime::from_millis(4)));
         fs::remove_file(emptied).unwrap();
         assert_eq!(entries(dir.path()), [1]);
     }
@@ -233,11 +236,11 @@ mod tests {
     #[test]
     fn packets_that_come_while_a_file_is_moved_to_another_disk_are_kept() {
         let (dir, elsewhere) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let mut spool = Spool::new(dir.path(), "a", 1000, 1 << 20);
-        (0..2).for_each(|step| spool.keep(slice(step * 1000)));
+        let mut spool = Spool::new(dir.path(), "a", MILLISECOND, 1 << 20);
+        (0..2).for_each(|step| spool.keep(slice(CaptureTime::from_millis(step))));
         let moved = files(dir.path()).remove(0);
         fs::copy(&moved, elsewhere.path().join("kept")).unwrap();
-        (2..5).for_each(|step| spool.keep(slice(step * 1000)));
+        (2..5).for_each(|step| spool.keep(slice(CaptureTime::from_millis(step))));
         fs::remove_file(moved).unwrap();
         assert_eq!([entries(elsewhere.path()), entries(dir.path())].concat(), [2, 3]);
     }
@@ -245,9 +248,12 @@ mod tests {
     #[test]
     fn each_kind_has_its_own_file_within_one_limit() {
         let dir = tempfile::tempdir().unwrap();
-        let mut spool = Spool::new(dir.path(), "a", 1000, 3500);
+        let mut spool = Spool::new(dir.path(), "a", MILLISECOND, 3500);
         for kind in [Kind::Lost, Kind::Doubtful].repeat(3) {
-            spool.keep(vec![(Place { step_start_us: 0, kind }, slice(0).remove(0).1)]);
+            spool.keep(vec![(
+                Place { step_start_us: CaptureTime::ZERO, kind },
+                slice(CaptureTime::ZERO).remove(0).1,
+            )]);
         }
         assert_eq!((spool.packets, files(dir.path()).len()), (30, 2));
     }

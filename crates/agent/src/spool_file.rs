@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use crosstap_slice::{Batch, SpoolWriter};
+use crosstap_timing::Micros;
 
 use crate::open_watch::OpenWatch;
 
@@ -20,7 +21,7 @@ pub struct SpoolFile {
 
 impl SpoolFile {
     /// Makes a file with its first entry, or none at all. It is hidden until then.
-    pub fn create(dir: &Path, name: &str, step_us: u64, first: &Batch) -> io::Result<SpoolFile> {
+    pub fn create(dir: &Path, name: &str, step_us: Micros, first: &Batch) -> io::Result<SpoolFile> {
         let (file, hidden) = tempfile::Builder::new().append(true).tempfile_in(dir)?.into_parts();
         let watch = OpenWatch::new(&hidden)
             .inspect_err(|error| {
@@ -72,19 +73,26 @@ impl SpoolFile {
 #[cfg(test)]
 mod tests {
     use crosstap_slice::{Slice, SpoolReader};
+    use crosstap_timing::{CaptureTime, MILLISECOND};
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
     use super::*;
 
     fn batch(bytes: usize) -> Batch {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: vec![0; bytes].into() }];
-        Batch { from_us: 0, to_us: 1000, lossy: true, slices, ..Batch::default() }
+        Batch {
+            from_us: CaptureTime::ZERO,
+            to_us: CaptureTime::from_millis(1),
+            lossy: true,
+            slices,
+            ..Batch::default()
+        }
     }
 
     #[test]
     fn an_entry_that_a_reader_may_have_missed_is_taken_back() {
         let dir = tempfile::tempdir().unwrap();
-        let mut file = SpoolFile::create(dir.path(), "spool", 1000, &batch(10)).unwrap();
+        let mut file = SpoolFile::create(dir.path(), "spool", MILLISECOND, &batch(10)).unwrap();
         let copy = fs::read(&file.path).unwrap();
         assert!(!file.append(&batch(10)).unwrap());
         assert_eq!(fs::read(&file.path).unwrap(), copy);
@@ -99,9 +107,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("spool");
         setrlimit(Resource::Fsize, Rlimit { current: Some(LIMIT_BYTES as u64), ..limit }).unwrap();
-        let is_refused = SpoolFile::create(dir.path(), "spool", 1000, &batch(LIMIT_BYTES)).is_err()
+        let is_refused = SpoolFile::create(dir.path(), "spool", MILLISECOND, &batch(LIMIT_BYTES)).is_err()
             && dir.path().read_dir().unwrap().count() == 0;
-        let mut file = SpoolFile::create(dir.path(), "spool", 1000, &batch(10)).unwrap();
+        let mut file = SpoolFile::create(dir.path(), "spool", MILLISECOND, &batch(10)).unwrap();
         let appended = [LIMIT_BYTES, 10].map(|bytes| file.append(&batch(bytes)).is_ok());
         setrlimit(Resource::Fsize, limit).unwrap();
         assert!(is_refused && appended == [false, true]);

@@ -67,6 +67,8 @@ fn total_bytes(slices: &[Slice]) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_timing::CaptureTime;
+
     use super::*;
     use crate::spool::Kind;
 
@@ -78,7 +80,10 @@ mod tests {
         let mut queue = SpoolQueue::default();
         for shard in 0..16 {
             for step_start_us in 0..64 {
-                queue.push(Place { step_start_us, kind: Kind::Lost }, Slice { shard, ..slice.clone() });
+                queue.push(
+                    Place { step_start_us: CaptureTime::from_micros(step_start_us), kind: Kind::Lost },
+                    Slice { shard, ..slice.clone() },
+                );
             }
         }
         queue
@@ -87,7 +92,7 @@ mod tests {
     fn writes(queue: &mut SpoolQueue) -> Vec<Vec<u64>> {
         let next = || {
             (!queue.is_empty())
-                .then(|| queue.take_write().iter().map(|slice| slice.0.step_start_us).collect())
+                .then(|| queue.take_write().iter().map(|slice| slice.0.step_start_us.as_micros()).collect())
         };
         std::iter::from_fn(next).collect()
     }

@@ -2,10 +2,10 @@
 
 use crosstap_packet::{TcpDepths, tunnel_ends};
 use crosstap_slice::ParseCounters;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{Micros, SteadyTime};
 
 /// The share is that of the last one to two such periods.
-const PERIOD_US: u64 = 10 * SECOND;
+const PERIOD_US: Micros = Micros::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct UnnamedTunnels {
@@ -58,6 +58,7 @@ impl UnnamedTunnels {
 
 #[cfg(test)]
 mod tests {
+
     use super::*;
 
     #[test]
@@ -67,7 +68,7 @@ mod tests {
             seconds.fold(false, |_, second| {
                 counters.packets += 100 - percent;
                 (0..percent).for_each(|_| counters.skipped.add(crosstap_packet::Skip::Tunnel));
-                watch.handle_counters("a", true, &counters, SteadyTime::from_micros(second * SECOND))
+                watch.handle_counters("a", true, &counters, SteadyTime::from_secs(second))
             })
         };
         assert_eq!([after(0..1000, 9), after(1000..1025, 10), after(1025..1030, 90)], [false, true, true]);

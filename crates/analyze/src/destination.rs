@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use crosstap_export::{Chunk, Exporter, layout, seal};
 use crosstap_packet::TapId;
 use crosstap_sink::{Claim, MinuteWalk, Order, Sink, digest_all, roll_up};
+use crosstap_timing::CaptureTime;
 use tokio::runtime::Runtime;
 
 const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
@@ -64,13 +65,13 @@ impl Destination {
     /// Notes the gaps in pieces that end with a summarised minute, since only the ends of a long piece get files.
     pub(crate) fn write_gaps(
         &self,
-        gaps: &[(TapId, Range<u64>)],
+        gaps: &[(TapId, Range<CaptureTime>)],
         mut exporter: Exporter,
     ) -> anyhow::Result<()> {
         let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst);
         let mut ends_us = Vec::new();
         while let Some(minute) = self.runtime.block_on(minutes.next())? {
-            ends_us.push((minute + 1).saturating_mul(layout::MINUTE_US));
+            ends_us.push(layout::minute_start(minute + 1));
         }
         for (tap, gap) in gaps {
             let later = &ends_us[ends_us.partition_point(|&end_us| end_us <= gap.start)..];

@@ -10,6 +10,7 @@ use crosstap_conntrack::Output;
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, RecordBatch};
 use crosstap_slice::ParseCounters;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
@@ -64,7 +65,7 @@ pub fn run<W: Output + Send>(
     let written = Mutex::new(Written::default());
     let mut round = Round::default();
     let mut stopped = false;
-    let (mut gaps, mut start_us) = (Vec::new(), u64::MAX);
+    let (mut gaps, mut start_us) = (Vec::new(), CaptureTime::MAX);
     loop {
         start_us = round.steps.first().map_or(start_us, |step| step.span_us.start.min(start_us));
         let connections = shards.iter().map(|shard| shard.stats().established).sum();
@@ -136,16 +137,18 @@ pub fn run<W: Output + Send>(
 /// The endless gap of a tap that merely ends is no such loss.
 fn mark_loss_after_last_packet(
     last: &mut Round,
-    earlier: &[(TapId, Range<u64>)],
+    earlier: &[(TapId, Range<CaptureTime>)],
     taps: &[Tap],
-    idle_us: u64,
+    idle_us: Micros,
 ) {
-    let is_loss = |(id, gap): &&(TapId, Range<u64>)| {
-        gap.start.checked_sub(last.horizon_us).is_some_and(|after_us| after_us < idle_us)
-            && (gap.end < u64::MAX || !taps[usize::from(*id)].inlet.faults.is_empty())
+    let is_loss = |(id, gap): &&(TapId, Range<CaptureTime>)| {
+        gap.start.checked_since(last.horizon_us).is_some_and(|after_us| after_us < idle_us)
+            && (gap.end < CaptureTime::MAX || !taps[usize::from(*id)].inlet.faults.is_empty())
     };
     let lossy = BTreeSet::from_iter(earlier.iter().chain(&last.gaps).filter(is_loss).map(|&(id, _)| id));
-    last.gaps.extend(lossy.into_iter().map(|id| (id, last.horizon_us.saturating_sub(1)..u64::MAX)));
+    last.gaps.extend(
+        lossy.into_iter().map(|id| (id, last.horizon_us.saturating_sub(MICROSECOND)..CaptureTime::MAX)),
+    );
 }
 
 impl<W: Output> Task<'_, W> {

@@ -2,6 +2,7 @@
 
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Event, Grouped, Inputs};
 use crosstap_slice::Feed;
+use crosstap_timing::CaptureTime;
 
 use crate::queue::{Queue, Quota};
 use crate::steps::Steps;
@@ -66,7 +67,7 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
                     Event::Fault(fault) => inlet.faults.push(fault),
                     Event::End(end) => {
                         inlet.covers_until_us = end.covers_until_us;
-                        inlet.gaps().extend(end.missing_from_us.map(|from_us| from_us..u64::MAX));
+                        inlet.gaps().extend(end.missing_from_us.map(|from_us| from_us..CaptureTime::MAX));
                     }
                 }
                 !inlet.is_full()

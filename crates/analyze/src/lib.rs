@@ -28,6 +28,7 @@ use crosstap_export::{Labels, PrefixGroups};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::ParseCounters;
+use crosstap_timing::{CaptureTime, SignedMicros};
 pub use destination::Destination;
 
 use crate::budget::Budget;
@@ -48,7 +49,7 @@ pub struct Progress {
     pub frames: u64,
     pub records: u64,
     /// The capture time up to which all taps have been analysed.
-    pub horizon_us: u64,
+    pub horizon_us: CaptureTime,
 }
 
 #[derive(Debug)]
@@ -65,7 +66,7 @@ pub struct Outcome {
     /// The dormant connections that were forgotten for want of memory.
     pub evicted_dormant: u64,
     /// When each tap's feed was missing, between the first packet of any tap and the last.
-    pub gaps: Vec<(TapId, Range<u64>)>,
+    pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// What could not be read. Everything else was counted.
     pub faults: Vec<anyhow::Error>,
     /// The run was told to stop before the end of its input.
@@ -117,7 +118,9 @@ impl Analysis {
     pub fn labels(&self, groups: PrefixGroups) -> Labels {
         let mut labels =
             Labels::new(self.taps.iter().map(|tap| (tap.name.clone(), String::new())).collect(), groups);
-        for (id, tap) in (0..).zip(&self.taps).filter(|(_, tap)| tap.clock_correction_us != 0) {
+        for (id, tap) in
+            (0..).zip(&self.taps).filter(|(_, tap)| tap.clock_correction_us != SignedMicros::ZERO)
+        {
             labels.set_clock_correction(id, tap.clock_correction_us);
         }
         labels

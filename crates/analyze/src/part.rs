@@ -7,6 +7,7 @@ use crosstap_conntrack::PlainRun;
 use crosstap_packet::batch::Run;
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_slice::{ClosedStep, RowRun, SortedRuns};
+use crosstap_timing::CaptureTime;
 
 use crate::block::{Block, flow_key};
 
@@ -23,7 +24,7 @@ pub struct Part {
     items: Items,
     /// Those of all its items, in that span or not.
     pub bytes: usize,
-    pub span_us: Range<u64>,
+    pub span_us: Range<CaptureTime>,
     is_whole: bool,
 }
 
@@ -35,7 +36,7 @@ pub struct Sorting {
 }
 
 impl Part {
-    pub fn whole(items: Items, bytes: usize, span_us: Range<u64>) -> Part {
+    pub fn whole(items: Items, bytes: usize, span_us: Range<CaptureTime>) -> Part {
         Part { items, bytes, span_us, is_whole: true }
     }
 
@@ -44,7 +45,7 @@ impl Part {
     }
 
     /// Splits off what comes before `end_us`, which lies within its span.
-    pub fn split_before(&mut self, end_us: u64) -> Part {
+    pub fn split_before(&mut self, end_us: CaptureTime) -> Part {
         self.is_whole = false;
         let span_us = std::mem::replace(&mut self.span_us.start, end_us)..end_us;
         Part { span_us, ..self.clone() }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crosstap_packet::Packet;
 use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, SkippedTunnels, StepSize, WINDOW_US};
+use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
 
 use crate::block::{Block, sharding};
 use crate::part::{Items, Part};
@@ -26,7 +27,7 @@ const UNSORTED_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy, Default)]
 pub struct Quota {
     /// A line between two windows.
-    pub until_us: u64,
+    pub until_us: CaptureTime,
     /// It stops at an earlier line if it holds this much...
     pub enough_bytes: usize,
     /// ...and anywhere if it holds this much.
@@ -34,7 +35,8 @@ pub struct Quota {
 }
 
 impl Quota {
-    pub const ALL: Quota = Quota { until_us: u64::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
+    pub const ALL: Quota =
+        Quota { until_us: CaptureTime::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
 }
 
 pub struct Queue {
@@ -45,19 +47,19 @@ pub struct Queue {
     lent: Vec<Arc<ClosedStep>>,
     /// Items that were made elsewhere, and so are not for `open`.
     items: Vec<Packet>,
-    items_window_end_us: u64,
-    items_end_us: u64,
+    items_window_end_us: CaptureTime,
+    items_end_us: CaptureTime,
     /// The time of the open block's first packet, if it has one.
-    first_us: Option<u64>,
+    first_us: Option<CaptureTime>,
     /// Nothing before this time is still to be sealed.
-    pub watermark_us: u64,
-    step_us: Range<u64>,
+    pub watermark_us: CaptureTime,
+    step_us: Range<CaptureTime>,
     /// Set before the first packet.
     pub steps: Option<Steps>,
     quota: Quota,
     pub is_full: bool,
     pub has_shown_gap: bool,
-    pub gaps: Vec<Range<u64>>,
+    pub gaps: Vec<Range<CaptureTime>>,
     pub skipped_tunnels: SkippedTunnels,
 }
 
@@ -69,11 +71,11 @@ impl Queue {
             open: OpenStep::new(sharding()),
             lent: Vec::new(),
             items: Vec::new(),
-            items_window_end_us: 0,
-            items_end_us: 0,
+            items_window_end_us: CaptureTime::ZERO,
+            items_end_us: CaptureTime::ZERO,
             first_us: None,
-            watermark_us: 0,
-            step_us: 0..0,
+            watermark_us: CaptureTime::ZERO,
+            step_us: CaptureTime::ZERO..CaptureTime::ZERO,
             steps: None,
             quota: Quota::default(),
             is_full: true,
@@ -107,12 +109,12 @@ impl Queue {
     }
 
     /// One past the newest packet's time; zero if there was none.
-    pub fn end_us(&self) -> u64 {
+    pub fn end_us(&self) -> CaptureTime {
         self.open.end_us().max(self.items_end_us)
     }
 
     /// Where the newest packet's window ends, or zero once it is sealed.
-    pub fn window_end_us(&self) -> u64 {
+    pub fn window_end_us(&self) -> CaptureTime {
         self.open.window_end_us()
     }
 
@@ -122,7 +124,7 @@ impl Queue {
         if time_us >= self.items_window_end_us {
             self.items_window_end_us = self.enter_window(time_us).end.min(WINDOWS.step_at(time_us).end);
         }
-        self.items_end_us = self.items_end_us.max(time_us.saturating_add(1));
+        self.items_end_us = self.items_end_us.max(time_us.saturating_add(MICROSECOND));
         self.items.push(item);
     }
 
@@ -130,10 +132,10 @@ impl Queue {
         let Some(first_us) = self.first_us.take() else { return };
         let sorted = |block: Block| (block.bytes(), Items::Sorted(Arc::new(block)));
         let (bytes, items) = if let Some(last) = self.items.last() {
-            (self.watermark_us, self.items_window_end_us) = (last.segment.time_us, 0);
+            (self.watermark_us, self.items_window_end_us) = (last.segment.time_us, CaptureTime::ZERO);
             sorted(Block::of_items(std::mem::take(&mut self.items)))
         } else {
-            self.watermark_us = self.open.end_us() - 1;
+            self.watermark_us = self.open.end_us() - MICROSECOND;
             match self.open.size().bytes() {
                 bytes if bytes < UNSORTED_BYTES => sorted(Block::of_step(&mut self.open)),
                 bytes => (bytes, Items::Unsorted(self.lent.push_mut(Arc::new(self.open.detach())).clone())),
@@ -142,7 +144,7 @@ impl Queue {
         if self.quota.most_bytes < ROOMY_BYTES {
             self.open.shrink();
         }
-        self.blocks.push_back(Part::whole(items, bytes, first_us..self.watermark_us + 1));
+        self.blocks.push_back(Part::whole(items, bytes, first_us..self.watermark_us + MICROSECOND));
         self.block_bytes += bytes;
     }
 
@@ -154,7 +156,7 @@ impl Queue {
     }
 
     /// Removes the items that are stamped before `end_us`.
-    pub fn take_before(&mut self, end_us: u64) -> Vec<Part> {
+    pub fn take_before(&mut self, end_us: CaptureTime) -> Vec<Part> {
         let whole = self.blocks.partition_point(|part| part.span_us.end <= end_us);
         let mut taken = Vec::from_iter(self.blocks.drain(..whole));
         self.block_bytes -= taken.iter().map(|part| part.bytes).sum::<usize>();
@@ -170,7 +172,7 @@ impl Cutter for Queue {
         &mut self.open
     }
 
-    fn enter_window(&mut self, time_us: u64) -> Range<u64> {
+    fn enter_window(&mut self, time_us: CaptureTime) -> Range<CaptureTime> {
         self.is_full |= time_us >= self.quota.until_us
             || (self.first_us.is_some() && self.held_bytes() >= self.quota.enough_bytes);
         if self.is_full || time_us >= self.step_us.end {
@@ -185,17 +187,18 @@ impl Cutter for Queue {
     }
 
     /// Every truncated frame is a gap, so those within a second are joined. No record or report tells them apart.
-    fn add_gap(&mut self, gap_us: Range<u64>) {
+    fn add_gap(&mut self, gap_us: Range<CaptureTime>) {
         self.has_shown_gap = true;
-        let is_near =
-            |last: &&mut Range<u64>| (last.start..last.end.saturating_add(1_000_000)).contains(&gap_us.start);
+        let is_near = |last: &&mut Range<CaptureTime>| {
+            (last.start..last.end.saturating_add(SECOND)).contains(&gap_us.start)
+        };
         match self.gaps.last_mut().filter(is_near) {
             Some(last) => last.end = last.end.max(gap_us.end),
             None => self.gaps.push(gap_us),
         }
     }
 
-    fn add_skipped_tunnel(&mut self, time_us: u64) {
+    fn add_skipped_tunnel(&mut self, time_us: CaptureTime) {
         self.skipped_tunnels.add(time_us);
     }
 }

@@ -5,6 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use crosstap_conntrack::CaptureSpans;
 use crosstap_packet::TapId;
 use crosstap_slice::WINDOW_US;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use crate::Tap;
 use crate::part::Part;
@@ -24,18 +25,18 @@ const GROWTH: u64 = 4;
 #[derive(Default)]
 pub struct Round {
     pub steps: Vec<RoundStep>,
-    pub gaps: Vec<(TapId, Range<u64>)>,
+    pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// See [`SkippedTunnels`](crosstap_slice::SkippedTunnels).
-    pub tunnels_us: Vec<Range<u64>>,
+    pub tunnels_us: Vec<Range<CaptureTime>>,
     /// No later round has an item before this time. In the last round, the end of the feeds.
-    pub horizon_us: u64,
+    pub horizon_us: CaptureTime,
     pub is_last: bool,
     pub spans: CaptureSpans,
 }
 
 /// What a round has of one of the [`Steps`].
 pub struct RoundStep {
-    pub span_us: Range<u64>,
+    pub span_us: Range<CaptureTime>,
     /// In (tap, position) order.
     pub parts: Vec<(TapId, Part)>,
 }
@@ -48,16 +49,19 @@ impl Round {
             .iter()
             .map(|tap| tap.inlet.end_us().max(tap.inlet.feed.batcher.skipped_tunnels.end_us()))
             .max()
-            .unwrap_or(0);
+            .unwrap_or(CaptureTime::ZERO);
         let (horizon_us, last_id) = slowest.unwrap_or((end_us, TapId::MAX));
         let spans = (0..).zip(taps.iter().map(Tap::span)).collect();
         let mut round = Round { horizon_us, is_last: slowest.is_none(), spans, ..Round::default() };
         let mut parts = Vec::new();
         for (id, tap) in (0..).zip(taps) {
             // The horizon's own microsecond is split between rounds, since it may hold any number of packets.
-            let taken = tap.inlet.queue().take_before(horizon_us.saturating_add((id <= last_id).into()));
+            let taken = tap
+                .inlet
+                .queue()
+                .take_before(horizon_us.saturating_add(u64::from(id <= last_id) * MICROSECOND));
             parts.extend(taken.into_iter().map(|part| (steps.at(part.span_us.start).start, id, part)));
-            round.tunnels_us.extend(tap.inlet.queue().skipped_tunnels.take_before(u64::MAX));
+            round.tunnels_us.extend(tap.inlet.queue().skipped_tunnels.take_before(CaptureTime::MAX));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
         parts.sort_by_key(|&(step_us, ..)| step_us);
@@ -78,14 +82,14 @@ impl Round {
 pub struct Pace {
     held_bytes: usize,
     /// Where the latest round was to begin, and how many windows it was to have.
-    from_us: u64,
+    from_us: CaptureTime,
     windows: u64,
 }
 
 impl Pace {
     /// All taps together may hold `held_bytes`.
     pub fn new(held_bytes: usize) -> Pace {
-        Pace { held_bytes, from_us: 0, windows: 0 }
+        Pace { held_bytes, from_us: CaptureTime::ZERO, windows: 0 }
     }
 
     /// What each tap is to read for the round after this one. Half of the memory is shared equally, and the rest
@@ -114,10 +118,10 @@ impl Pace {
         used.into_iter().zip(held).map(quota).collect()
     }
 
-    fn next_end_us(&mut self, from_us: u64, used_bytes: usize, wanted_bytes: usize) -> u64 {
-        let done = (from_us.saturating_sub(self.from_us) / WINDOW_US).min(self.windows);
+    fn next_end_us(&mut self, from_us: CaptureTime, used_bytes: usize, wanted_bytes: usize) -> CaptureTime {
+        let done = (from_us.saturating_since(self.from_us) / WINDOW_US).min(self.windows);
         let fitting = done.saturating_mul(wanted_bytes as u64) / used_bytes as u64;
         (self.from_us, self.windows) = (from_us, fitting.min(GROWTH * done).max(1));
-        from_us.saturating_add(self.windows.saturating_mul(WINDOW_US))
+        from_us.saturating_add(WINDOW_US.saturating_mul(self.windows))
     }
 }

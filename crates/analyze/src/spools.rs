@@ -10,6 +10,7 @@ use std::vec;
 use anyhow::{Context, ensure};
 use crosstap_packet::Packet;
 use crosstap_slice::{SpoolEntry, SpoolError, SpoolReader, runs};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::{Inlet, Tap};
 
@@ -36,7 +37,7 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
         }
         files.push((path, reader.step_us()));
     }
-    let step_us = files.first().map_or(1, |&(_, step_us)| step_us);
+    let step_us = files.first().map_or(MICROSECOND, |&(_, step_us)| step_us);
     ensure!(
         files.iter().all(|&(_, files_us)| files_us == step_us),
         "the spools of tap {name:?} have different batch lengths; analyze them separately"
@@ -52,9 +53,9 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
 }
 
 /// All time that no entry covers, or that a lossy one does.
-fn gaps(mut entries: Vec<SpoolEntry>, step_us: u64) -> Vec<Range<u64>> {
+fn gaps(mut entries: Vec<SpoolEntry>, step_us: Micros) -> Vec<Range<CaptureTime>> {
     entries.sort_by_key(|entry| entry.from_us);
-    let (mut gaps, mut covered_us) = (Vec::new(), 0);
+    let (mut gaps, mut covered_us) = (Vec::new(), CaptureTime::ZERO);
     for entry in entries {
         if entry.from_us > covered_us {
             gaps.push(covered_us..entry.from_us);
@@ -65,8 +66,8 @@ fn gaps(mut entries: Vec<SpoolEntry>, step_us: u64) -> Vec<Range<u64>> {
         covered_us = covered_us.max(entry.to_us);
     }
     // Only the last batch of a feed ends off the grid.
-    if covered_us % step_us == 0 {
-        gaps.push(covered_us..u64::MAX);
+    if covered_us.floor(step_us) == covered_us {
+        gaps.push(covered_us..CaptureTime::MAX);
     }
     gaps
 }
@@ -76,7 +77,7 @@ struct Spools {
     paths: Vec<PathBuf>,
     /// The unread entries in time order, each with its file's index.
     entries: Peekable<vec::IntoIter<(usize, SpoolEntry)>>,
-    step_us: u64,
+    step_us: Micros,
     /// The rest of the current step's packets.
     step: vec::IntoIter<Packet>,
 }
@@ -93,12 +94,12 @@ impl Spools {
     }
 
     fn decode_step(&mut self, inlet: &mut Inlet) -> bool {
-        let step_of = |entry: &SpoolEntry| (entry.to_us - 1) / self.step_us;
-        let Some(step) = self.entries.peek().map(|(_, entry)| step_of(entry)) else {
+        let step_of = |entry: &SpoolEntry| (entry.to_us - MICROSECOND).floor(self.step_us);
+        let Some(step_start_us) = self.entries.peek().map(|(_, entry)| step_of(entry)) else {
             return false;
         };
         let (mut packets, mut seen) = (Vec::new(), HashSet::new());
-        while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step) {
+        while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step_start_us) {
             let path = &self.paths[file];
             let read = || SpoolReader::new(File::open(path)?)?.read(&entry);
             match read().with_context(|| path.display().to_string()) {
@@ -112,7 +113,7 @@ impl Spools {
                 }
                 Err(error) => {
                     inlet.faults.push(error);
-                    inlet.gaps().push(step * self.step_us..entry.to_us);
+                    inlet.gaps().push(step_start_us..entry.to_us);
                 }
             }
         }

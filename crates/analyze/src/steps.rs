@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
 use crosstap_slice::{Grid, MAX_STEP_US, WINDOW_US};
+use crosstap_timing::CaptureTime;
 
 /// A step is about half the idle timeout, so that connections close while a slow capture is read. It is made of whole
 /// windows, and ends where the timeouts change.
@@ -15,11 +16,11 @@ pub struct Steps {
 
 impl Steps {
     pub fn new(schedule: Schedule) -> Steps {
-        let windows = (schedule.at(0).idle_timeout_us / 2).min(MAX_STEP_US) / WINDOW_US;
+        let windows = (schedule.at(CaptureTime::ZERO).idle_timeout_us / 2).min(MAX_STEP_US) / WINDOW_US;
         Steps { grid: Grid::new(windows.max(1) * WINDOW_US), schedule }
     }
 
-    pub fn at(&self, time_us: u64) -> Range<u64> {
+    pub fn at(&self, time_us: CaptureTime) -> Range<CaptureTime> {
         let (step, period) = (self.grid.step_at(time_us), self.schedule.period_around(time_us));
         step.start.max(period.start)..step.end.min(period.end)
     }

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crosstap_packet::{Frame, Marks, Packet};
 use crosstap_slice::{CaptureSpan, Feed, ParseCounters};
+use crosstap_timing::{CaptureTime, MICROSECOND, SignedMicros};
 
 use crate::queue::{Queue, Quota};
 
@@ -14,7 +15,7 @@ pub struct Tap {
     pub(crate) name: String,
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
-    pub(crate) clock_correction_us: i64,
+    pub(crate) clock_correction_us: SignedMicros,
     /// Its end is in the inlet.
     pub(crate) span: CaptureSpan,
     source: Option<Source>,
@@ -28,15 +29,15 @@ impl Tap {
         Tap {
             name: name.into(),
             buffer_bytes: 0,
-            clock_correction_us: 0,
-            span: CaptureSpan::complete(0),
+            clock_correction_us: SignedMicros::ZERO,
+            span: CaptureSpan::complete(CaptureTime::ZERO),
             source: Some(Box::new(source)),
             inlet: Inlet::with(Feed::with(Queue::new())),
         }
     }
 
     /// What its source takes off its timestamps.
-    pub fn clock_correction_us(&self) -> i64 {
+    pub fn clock_correction_us(&self) -> SignedMicros {
         self.clock_correction_us
     }
 
@@ -47,7 +48,7 @@ impl Tap {
     }
 
     /// Every item before this time is in a block. `None` once the source has ended.
-    pub(crate) fn watermark_us(&self) -> Option<u64> {
+    pub(crate) fn watermark_us(&self) -> Option<CaptureTime> {
         self.source.as_ref().map(|_| self.inlet.feed.batcher.watermark_us)
     }
 
@@ -87,7 +88,7 @@ impl Tap {
             );
         }
         if let Some(from_us) = self.inlet.lost_since_us.take() {
-            self.inlet.gaps().push(from_us..u64::MAX);
+            self.inlet.gaps().push(from_us..CaptureTime::MAX);
         }
     }
 }
@@ -97,10 +98,10 @@ pub struct Inlet {
     pub(crate) feed: Feed<Queue>,
     /// It looks at its memory once it has counted so many packets.
     check_at_packets: u64,
-    last_item_us: u64,
-    lost_since_us: Option<u64>,
+    last_item_us: CaptureTime,
+    lost_since_us: Option<CaptureTime>,
     /// The end of the tap's span, once its capture has ended.
-    pub(crate) covers_until_us: u64,
+    pub(crate) covers_until_us: CaptureTime,
     pub(crate) faults: Vec<anyhow::Error>,
 }
 
@@ -109,9 +110,9 @@ impl Inlet {
         Inlet {
             feed,
             check_at_packets: 0,
-            last_item_us: 0,
+            last_item_us: CaptureTime::ZERO,
             lost_since_us: None,
-            covers_until_us: u64::MAX,
+            covers_until_us: CaptureTime::MAX,
             faults: Vec::new(),
         }
     }
@@ -137,14 +138,14 @@ impl Inlet {
 
     /// How many frames it can take without getting full before the last, and before what time.
     #[inline]
-    pub(crate) fn room(&self) -> (u64, u64) {
+    pub(crate) fn room(&self) -> (u64, CaptureTime) {
         (self.check_at_packets.saturating_sub(self.counters().packets), self.feed.batcher.window_end_us())
     }
 
     /// Adds a packet that was parsed elsewhere.
     pub fn packet(&mut self, mut packet: Packet) {
         let segment = &mut packet.segment;
-        if !(self.last_item_us..u64::MAX).contains(&segment.time_us) {
+        if !(self.last_item_us..CaptureTime::MAX).contains(&segment.time_us) {
             (segment.time_us, segment.marks) = (self.last_item_us, segment.marks | Marks::RESTAMPED);
         }
         self.last_item_us = segment.time_us;
@@ -163,7 +164,7 @@ impl Inlet {
 
     fn begin_loss(&mut self) {
         self.feed.flush();
-        self.lost_since_us.get_or_insert(self.end_us().saturating_sub(1));
+        self.lost_since_us.get_or_insert(self.end_us().saturating_sub(MICROSECOND));
         self.check_at_packets = self.counters().packets + 1;
     }
 
@@ -189,7 +190,7 @@ impl Inlet {
     }
 
     /// One past the newest packet's time; zero if there was none.
-    pub(crate) fn end_us(&self) -> u64 {
+    pub(crate) fn end_us(&self) -> CaptureTime {
         self.feed.batcher.end_us()
     }
 
@@ -197,7 +198,7 @@ impl Inlet {
         &mut self.feed.batcher
     }
 
-    pub(crate) fn gaps(&mut self) -> &mut Vec<Range<u64>> {
+    pub(crate) fn gaps(&mut self) -> &mut Vec<Range<CaptureTime>> {
         &mut self.queue().gaps
     }
 }

@@ -1,6 +1,8 @@
 //! Times the reader of a live interface, parsing included, for five seconds of whatever arrives:
 //! `cargo run --release -p crosstap-capture --example live_speed INTERFACE`
 
+use crosstap_timing::Micros;
+
 #[cfg(target_os = "linux")]
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     use crosstap_capture::{Interface, InterfaceOptions};
@@ -11,7 +13,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut interface = Interface::open(&name, InterfaceOptions::default())?;
     let (mut parser, mut packet) = (Parser::default(), Parsed::default());
     let (mut frames, mut packets, mut stand_ins, mut dropped) = (0u64, 0, 0, 0);
-    let (start, end_us) = (thread_cpu_time(), interface.started_us() + 5_000_000);
+    let (start, end_us) = (thread_cpu_time(), interface.started_us() + Micros::from_secs(5));
     loop {
         let round = interface.poll()?;
         dropped += round.dropped;

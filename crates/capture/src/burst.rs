@@ -1,6 +1,7 @@
 //! Frames that are in the buffer already and need no repair. Nearly all are, and they cost little but their framing.
 
 use crosstap_packet::Frame;
+use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use crate::records::{Buffered, Record};
 use crate::timeline::Passage;
@@ -10,18 +11,18 @@ pub struct Burst<'a> {
     records: Buffered<'a>,
     passage: Passage<'a>,
     /// Taken off the times that it gives out.
-    offset_us: i64,
+    offset_us: SignedMicros,
 }
 
 impl<'a> Burst<'a> {
     #[inline(always)]
     pub(crate) fn new(records: Buffered<'a>, passage: Passage<'a>) -> Burst<'a> {
-        Burst { records, passage, offset_us: 0 }
+        Burst { records, passage, offset_us: SignedMicros::ZERO }
     }
 
     /// Takes this much off every time, those of later calls included.
     #[inline(always)]
-    pub fn corrected(self, offset_us: i64) -> Burst<'a> {
+    pub fn corrected(self, offset_us: SignedMicros) -> Burst<'a> {
         Burst { offset_us, ..self }
     }
 
@@ -32,14 +33,14 @@ impl<'a> Burst<'a> {
     }
 
     #[inline(always)]
-    pub fn before(mut self, time_us: u64) -> Burst<'a> {
+    pub fn before(mut self, time_us: CaptureTime) -> Burst<'a> {
         self.passage.end_us = self.passage.end_us.min(time_us.saturating_add_signed(self.offset_us));
         self
     }
 
     /// Ends at any longer silence.
     #[inline(always)]
-    pub fn with_silences_up_to(mut self, silence_us: u64) -> Burst<'a> {
+    pub fn with_silences_up_to(mut self, silence_us: Micros) -> Burst<'a> {
         self.passage.silence_us = self.passage.silence_us.min(silence_us);
         self
     }

@@ -4,6 +4,7 @@ use std::io::Read;
 use std::ops::Range;
 
 use crosstap_packet::{DepthFinder, Parser, TcpDepths};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::bookmarks::Bookmarks;
 use crate::order::{Order, OrderFinder};
@@ -12,7 +13,7 @@ use crate::timeline::JUMP_US;
 use crate::{Fault, Interfaces};
 
 /// Statistics that reach this far beyond the frames that they are about are on another clock, or in another unit.
-const ABSURD_US: u64 = 86_400 * JUMP_US;
+const ABSURD_US: Micros = JUMP_US.times(86_400);
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
@@ -24,7 +25,7 @@ pub struct Contents {
     pub order: Order,
     pub dropped: Vec<Dropped>,
     /// By interface: when its capture began and ended, if its statistics say so and can be believed.
-    stated_us: Vec<[Option<u64>; 2]>,
+    stated_us: Vec<[Option<CaptureTime>; 2]>,
     /// No fault ended it.
     pub ends_cleanly: bool,
     /// Its compression is damaged, so that any of its frames may be wrong.
@@ -38,24 +39,24 @@ pub struct Contents {
 pub struct Dropped {
     pub interface: String,
     pub frames: u64,
-    /// From zero if it begins with the file, and to `u64::MAX` if it ends with the file.
-    pub span_us: Range<u64>,
+    /// From zero if it begins with the file, and to `MAX` if it ends with the file.
+    pub span_us: Range<CaptureTime>,
     /// A frame has reported them, so they may lie anywhere since its interface's last.
     pub is_before_frame: bool,
 }
 
-const WHOLE_FILE: Range<u64> = 0..u64::MAX;
+const WHOLE_FILE: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::MAX;
 
 /// One interface's frames so far.
 #[derive(Clone, Default)]
 struct Seen {
     order: OrderFinder,
     depth: DepthFinder,
-    last_us: u64,
+    last_us: CaptureTime,
     /// The first timestamp since the interface's last statistics.
-    since_us: Option<u64>,
+    since_us: Option<CaptureTime>,
     /// The first timestamp of all, once statistics have followed it.
-    first_us: Option<u64>,
+    first_us: Option<CaptureTime>,
     /// Later frames are shifted, so no timestamp tells where a frame will lie.
     has_stepped_back: bool,
     /// The place in [`Contents::dropped`] of the last drops that a frame reported.
@@ -92,7 +93,7 @@ impl Seen {
     fn add_drops(&mut self, record: &Record, interface: String, all: &mut Vec<Dropped>) {
         let span_us = match record.time_us {
             Some(time_us) if !self.has_stepped_back && time_us + JUMP_US >= self.last_us => {
-                self.last_us.min(time_us)..self.last_us.max(time_us) + 1
+                self.last_us.min(time_us)..self.last_us.max(time_us) + MICROSECOND
             }
             _ => WHOLE_FILE,
         };
@@ -110,19 +111,24 @@ impl Seen {
     }
 
     /// The times that statistics give are believed only if they enclose the frames since the statistics before.
-    fn span_of_statistics(&mut self, from_us: Option<u64>, to_us: Option<u64>) -> Range<u64> {
+    fn span_of_statistics(
+        &mut self,
+        from_us: Option<CaptureTime>,
+        to_us: Option<CaptureTime>,
+    ) -> Range<CaptureTime> {
         self.first_us = self.first_us.or(self.since_us);
         match self.since_us.take().zip(to_us) {
             Some((first_us, to_us)) if self.is_enclosed(first_us, from_us, to_us) => {
-                from_us.unwrap_or(0).min(first_us)..to_us.max(self.last_us) + 1
+                from_us.unwrap_or(CaptureTime::ZERO).min(first_us)..to_us.max(self.last_us) + MICROSECOND
             }
             _ => WHOLE_FILE,
         }
     }
 
     /// Whether its frames from `first_us` on lie between two times that statistics give.
-    fn is_enclosed(&self, first_us: u64, from_us: Option<u64>, to_us: u64) -> bool {
-        let is_after = |later_us: u64, us: u64| (later_us + JUMP_US).wrapping_sub(us) < ABSURD_US;
+    fn is_enclosed(&self, first_us: CaptureTime, from_us: Option<CaptureTime>, to_us: CaptureTime) -> bool {
+        let is_after =
+            |later_us: CaptureTime, us: CaptureTime| (later_us + JUMP_US).wrapping_since(us) < ABSURD_US;
         !self.has_stepped_back
             && from_us.is_none_or(|from_us| is_after(first_us, from_us))
             && is_after(to_us, self.last_us)
@@ -130,7 +136,7 @@ impl Seen {
 
     /// The start and end that statistics give. They are not this file's if it holds fewer frames than were captured, as
     /// the last file of a rotation does.
-    fn believe(&self, Stated { start_us, end_us, frames }: Stated) -> [Option<u64>; 2] {
+    fn believe(&self, Stated { start_us, end_us, frames }: Stated) -> [Option<CaptureTime>; 2] {
         let first_us = self.first_us.or(self.since_us);
         let fits = |end_us| first_us.is_none_or(|first_us| self.is_enclosed(first_us, start_us, end_us));
         if frames <= self.order.order.frames && end_us.is_some_and(fits) {
@@ -194,7 +200,11 @@ impl Contents {
                 let interface = records.interfaces().label(record.interface);
                 seen[record.interface as usize].add_drops(&record, interface, &mut contents.dropped);
             }
-            contents.bookmarks.offer(record.time_us.unwrap_or(0), records.offset(), records.blocks());
+            contents.bookmarks.offer(
+                record.time_us.unwrap_or(CaptureTime::ZERO),
+                records.offset(),
+                records.blocks(),
+            );
             let first = *first_interface.get_or_insert(record.interface);
             if record.interface == first && all.is_none() {
                 seen[first as usize].add_own(&record, &mut records, &mut parser);
@@ -219,7 +229,7 @@ impl Contents {
 
     /// Bytes of the decompressed stream that can be left out without changing any frame from `time_us` on, or its time.
     /// There are none if any time needs a repair, since that depends on the frames before it.
-    pub fn bytes_before(&self, time_us: u64) -> Option<Range<u64>> {
+    pub fn bytes_before(&self, time_us: CaptureTime) -> Option<Range<u64>> {
         self.bookmarks.bytes_before(time_us).filter(|_| self.order.is_perfect())
     }
 
@@ -231,16 +241,16 @@ impl Contents {
     }
 
     /// When the capture of all of `interfaces` had begun, if the file says so.
-    pub fn stated_start_us(&self, interfaces: &Interfaces) -> Option<u64> {
+    pub fn stated_start_us(&self, interfaces: &Interfaces) -> Option<CaptureTime> {
         self.stated_us(interfaces, 0)?.into_iter().max()
     }
 
     /// Until when the capture of all of `interfaces` went on, if the file says so.
-    pub fn stated_end_us(&self, interfaces: &Interfaces) -> Option<u64> {
+    pub fn stated_end_us(&self, interfaces: &Interfaces) -> Option<CaptureTime> {
         self.stated_us(interfaces, 1)?.into_iter().min()
     }
 
-    fn stated_us(&self, interfaces: &Interfaces, edge: usize) -> Option<Vec<u64>> {
+    fn stated_us(&self, interfaces: &Interfaces, edge: usize) -> Option<Vec<CaptureTime>> {
         let own =
             self.interfaces.iter().zip(&self.stated_us).filter(|((label, _), _)| interfaces.contains(label));
         own.map(|(_, stated_us)| stated_us[edge]).collect()

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use crosstap_packet::Frame;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::overlap::Overlap;
 use crate::records::{Record, Records};
@@ -41,7 +42,7 @@ pub struct CaptureFile {
 pub struct Origin {
     /// Counts the [`Notice::Interface`](crate::Notice::Interface)s from zero.
     pub interface: u32,
-    pub stamp_us: Option<u64>,
+    pub stamp_us: Option<CaptureTime>,
 }
 
 impl Origin {
@@ -145,7 +146,7 @@ impl CaptureFile {
 
     /// Says whether another file follows, and when its first frame is stamped. If one does, the frames
     /// that wait to be sorted stay behind at this file's end, for [`CaptureFile::go_on_with`].
-    pub fn expect_file(&mut self, first_us: Option<u64>) {
+    pub fn expect_file(&mut self, first_us: Option<CaptureTime>) {
         self.continues = first_us.is_some();
         self.timeline.hold_from(first_us);
         self.overlap.expect_file(first_us);
@@ -219,7 +220,7 @@ impl CaptureFile {
     }
 
     /// The time of the frame last given out.
-    pub fn last_us(&self) -> u64 {
+    pub fn last_us(&self) -> CaptureTime {
         self.timeline.given_us()
     }
 
@@ -235,12 +236,12 @@ impl CaptureFile {
     }
 
     /// The timestamp that reading has reached, before any shift.
-    pub fn reached_us(&self) -> u64 {
+    pub fn reached_us(&self) -> CaptureTime {
         self.timeline.reached_us()
     }
 
     /// The longest time between two frames so far, gaps aside. If traffic is steady, only since it has been.
-    pub fn usual_silence_us(&self) -> u64 {
+    pub fn usual_silence_us(&self) -> Micros {
         self.timeline.usual_silence_us()
     }
 

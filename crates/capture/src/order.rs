@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crosstap_packet::{Frame, Parser};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::sorter::{MAX_HELD_BYTES, held_bytes};
 use crate::timeline::JUMP_US;
@@ -20,13 +21,13 @@ const MAX_SAMPLES: usize = 64;
 pub struct Order {
     pub frames: u64,
     /// The highest timestamp.
-    pub last_us: u64,
+    pub last_us: CaptureTime,
     /// The timestamp of a frame near the middle. Unlike a mean, it is not moved by a wild one.
-    pub middle_us: u64,
+    pub middle_us: CaptureTime,
     /// What a sorter must hold to put every frame in its place. Zero if they are all in order.
     pub late_bytes: usize,
     /// The most by which a frame raised the highest timestamp.
-    pub longest_silence_us: u64,
+    pub longest_silence_us: Micros,
     leaps_back: u64,
     lacks_stamps: bool,
 }
@@ -46,13 +47,13 @@ impl Order {
 #[derive(Clone, Default)]
 pub(crate) struct OrderFinder {
     pub order: Order,
-    previous_us: u64,
+    previous_us: CaptureTime,
     /// What a sorter would hold of all frames so far.
     bytes: usize,
     /// The highest timestamp before each of the latest [`MARK_BYTES`] began, and the bytes until then.
-    marks: VecDeque<(u64, usize)>,
+    marks: VecDeque<(CaptureTime, usize)>,
     next_mark_bytes: usize,
-    samples_us: Vec<u64>,
+    samples_us: Vec<CaptureTime>,
     /// A frame is a sample if its number has none of these bits.
     sample_mask: u64,
 }
@@ -65,7 +66,7 @@ impl OrderFinder {
             self.mark();
         }
         (self.order.frames, self.bytes) = (self.order.frames + 1, self.bytes + held_bytes(data.len()));
-        if time_us == 0 {
+        if time_us == CaptureTime::ZERO {
             self.order.lacks_stamps = true;
             return;
         }
@@ -76,14 +77,16 @@ impl OrderFinder {
             self.add_late(time_us);
             self.order.leaps_back +=
                 u64::from(time_us + JUMP_US < self.previous_us && is_tcp(link_type, wire_len, data));
-        } else if time_us - self.order.last_us > self.order.longest_silence_us && self.order.last_us > 0 {
+        } else if time_us - self.order.last_us > self.order.longest_silence_us
+            && self.order.last_us > CaptureTime::ZERO
+        {
             self.order.longest_silence_us = time_us - self.order.last_us;
         }
         (self.order.last_us, self.previous_us) = (self.order.last_us.max(time_us), time_us);
     }
 
     #[cold]
-    fn sample(&mut self, time_us: u64) {
+    fn sample(&mut self, time_us: CaptureTime) {
         self.samples_us.push(time_us);
         self.order.middle_us = self.samples_us[self.samples_us.len() / 2];
         if self.samples_us.len() == MAX_SAMPLES {
@@ -102,7 +105,7 @@ impl OrderFinder {
     }
 
     #[cold]
-    fn add_late(&mut self, time_us: u64) {
+    fn add_late(&mut self, time_us: CaptureTime) {
         let earlier = self.marks.partition_point(|&(last_us, _)| last_us <= time_us);
         let (_, since_bytes) = self.marks[earlier.saturating_sub(1)];
         self.order.late_bytes = self.order.late_bytes.max(self.bytes - since_bytes).min(MAX_HELD_BYTES);
@@ -112,5 +115,5 @@ impl OrderFinder {
 /// Taking a frame's fields one by one lets the caller keep them in registers.
 #[cold]
 fn is_tcp(link_type: u16, wire_len: u32, data: &[u8]) -> bool {
-    Parser::default().parse(&Frame { time_us: 0, link_type, wire_len, data }).is_ok()
+    Parser::default().parse(&Frame { time_us: CaptureTime::ZERO, link_type, wire_len, data }).is_ok()
 }

@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
+use crosstap_timing::{CaptureTime, Micros, SECOND};
+
 use crate::records::Record;
 
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
 /// rotated. Any more, and the two are not one tap's consecutive files.
-pub const MAX_OVERLAP_US: u64 = 1_000_000;
+pub const MAX_OVERLAP_US: Micros = SECOND;
 
 /// Frames by the hash of their timestamp and bytes, each with how often it came.
 type Frames = HashMap<u64, u32>;
@@ -18,11 +20,11 @@ pub(crate) struct Overlap {
     previous: Frames,
     /// This file's frames from the time of the next one's first.
     current: Frames,
-    next_file_us: Option<u64>,
+    next_file_us: Option<CaptureTime>,
 }
 
 impl Overlap {
-    pub fn expect_file(&mut self, first_us: Option<u64>) {
+    pub fn expect_file(&mut self, first_us: Option<CaptureTime>) {
         self.next_file_us = first_us;
     }
 
@@ -32,9 +34,11 @@ impl Overlap {
 
     /// Notes a frame, and says whether the previous file held it too.
     pub fn repeats(&mut self, record: &Record, bytes: &[u8]) -> bool {
-        let Some(time_us) = record.time_us.filter(|&time_us| time_us > 0) else { return false };
+        let Some(time_us) = record.time_us.filter(|&time_us| time_us > CaptureTime::ZERO) else {
+            return false;
+        };
         let may_recur =
-            self.next_file_us.is_some_and(|first_us| time_us.wrapping_sub(first_us) <= MAX_OVERLAP_US);
+            self.next_file_us.is_some_and(|first_us| time_us.wrapping_since(first_us) <= MAX_OVERLAP_US);
         if self.previous.is_empty() && !may_recur {
             return false;
         }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use crosstap_packet::Frame;
+use crosstap_timing::CaptureTime;
 
 /// The most that a sorter holds. Frames that are later than this allows get a stand-in time.
 pub(crate) const MAX_HELD_BYTES: usize = 8 << 20;
@@ -48,7 +49,7 @@ pub(crate) fn held_bytes(len: usize) -> usize {
 /// A copy of a frame, ordered by time and then by position in the file.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Held {
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     pub position: u64,
     /// `time_us` is not the frame's own.
     pub restamped: bool,
@@ -99,7 +100,7 @@ impl Sorter {
         }
     }
 
-    pub fn first_us(&self) -> Option<u64> {
+    pub fn first_us(&self) -> Option<CaptureTime> {
         self.in_order
             .front()
             .into_iter()

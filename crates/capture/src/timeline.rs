@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_packet::Frame;
+use crosstap_timing::{CaptureTime, HOUR, Micros, SECOND};
 
 use crate::clock_step::is_in_true_order;
 use crate::records::Record;
@@ -14,9 +15,9 @@ use crate::silences::Silences;
 use crate::sorter::{Held, Seam, Sorter, Sorting};
 
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
-pub(crate) const JUMP_US: u64 = 1_000_000;
+pub(crate) const JUMP_US: Micros = SECOND;
 /// A shorter step back is taken for disorder between receive queues, and is too short to leave a gap.
-const SMALL_STEP_US: u64 = 10_000;
+const SMALL_STEP_US: Micros = Micros::from_millis(10);
 /// How many frames from before a small step back are compared with those after it.
 const COMPARED_FRAMES: usize = 256;
 /// A silence between joined files is a gap if it is this many times as long as is usual, after
@@ -24,20 +25,20 @@ const COMPARED_FRAMES: usize = 256;
 const SEAM_GAP_FACTOR: u64 = 4;
 const FRAMES_BEFORE_SEAM_GAP: u64 = 16;
 /// A clock that starts at zero, as in a simulator, has its second frame within this time.
-const NEAR_ZERO_US: u64 = 3600 * JUMP_US;
+const NEAR_ZERO_US: CaptureTime = CaptureTime::ZERO.plus(HOUR);
 /// Frames are held until this many in a row were in order: after a jump, and after a small step back.
 const CALM_AFTER_JUMP: u32 = 1024;
 const CALM_AFTER_DISORDER: u32 = 65_536;
 /// The end of pcap's range, in 2106. No shift carries a time past it.
-pub(crate) const MAX_TIME_US: u64 = (1 << 32) * 1_000_000;
+pub(crate) const MAX_TIME_US: CaptureTime = CaptureTime::from_secs(1 << 32);
 
 /// How long a frame may wait for later ones.
 #[derive(Clone, Copy)]
 pub(crate) struct Patience {
-    sort_window_us: u64,
+    sort_window_us: Micros,
     /// A frame this far ahead of the one before is held until `witnesses` later frames show whether the clock
     /// really moved or its timestamp is wrong.
-    doubted_jump_us: u64,
+    doubted_jump_us: Micros,
     witnesses: usize,
 }
 
@@ -45,10 +46,11 @@ impl Patience {
     pub const FILE: Patience = Patience { sort_window_us: JUMP_US, doubted_jump_us: JUMP_US, witnesses: 64 };
     /// On a pipe the next frame may be long in coming, so only a frame with a wildly wrong timestamp waits
     /// for it.
-    pub const PIPE: Patience = Patience { sort_window_us: 0, doubted_jump_us: 3600 * JUMP_US, witnesses: 1 };
+    pub const PIPE: Patience =
+        Patience { sort_window_us: Micros::ZERO, doubted_jump_us: JUMP_US.times(3600), witnesses: 1 };
 
     fn sorts(&self) -> bool {
-        self.sort_window_us > 0
+        self.sort_window_us > Micros::ZERO
     }
 }
 
@@ -60,13 +62,13 @@ pub struct Repair {
     /// Frames are missing since the one before, or the time between the two is not known.
     pub after_gap: bool,
     /// What is being added to the capture's timestamps, because its clock stepped back.
-    pub shift_us: u64,
+    pub shift_us: Micros,
 }
 
 pub(crate) struct Timeline {
     patience: Patience,
     pub sorting: Sorting,
-    first_stamp_us: Option<u64>,
+    first_stamp_us: Option<CaptureTime>,
     /// The frames that are held at the start, as far as they have come, needed no holding.
     pub starts_calmly: bool,
     /// That is taken for granted, and they are not held. Then `starts_calmly` tells of all frames so far.
@@ -76,21 +78,21 @@ pub(crate) struct Timeline {
     /// Between two frames that were given out with no gap between them.
     silences: Silences,
     /// Frames from this timestamp on are held, because the next file may have some to go between them.
-    hold_from_us: u64,
+    hold_from_us: CaptureTime,
     /// Where the clock stood when it stepped back a little. Frames keep that time until it is back there.
-    floor_us: u64,
+    floor_us: CaptureTime,
     /// The position before which no further small step is looked into.
     next_step_check: u64,
     /// How many frames in a row came far too late to be sorted.
     unsortable: u32,
     /// The latest believed timestamp since the clock last stepped back.
-    clock_us: Option<u64>,
+    clock_us: Option<CaptureTime>,
     /// What is added to timestamps since the clock stepped back, and what was before that step.
-    shift_us: u64,
-    earlier_shift_us: u64,
+    shift_us: Micros,
+    earlier_shift_us: Micros,
     /// The timestamp of the frame last taken in, and the time of the frame last given out.
-    taken_us: u64,
-    given_us: u64,
+    taken_us: CaptureTime,
+    given_us: CaptureTime,
     restamped: bool,
     after_gap: bool,
     /// Nothing is held. Only `given_us` is kept up to date, and the clock is `shift_us` behind it.
@@ -104,19 +106,19 @@ pub(crate) struct Timeline {
 
 /// Passes frames for a [`Timeline`], and tells it the last one's time when it is dropped.
 pub(crate) struct Passage<'a> {
-    last_us: u64,
-    shift_us: u64,
+    last_us: CaptureTime,
+    shift_us: Micros,
     /// It takes no frame after a longer silence, and none from this time on.
-    pub silence_us: u64,
-    pub end_us: u64,
-    given_us: &'a mut u64,
+    pub silence_us: Micros,
+    pub end_us: CaptureTime,
+    given_us: &'a mut CaptureTime,
 }
 
 impl Passage<'_> {
     #[inline(always)]
-    pub fn pass(&mut self, stamp_us: u64) -> Option<u64> {
+    pub fn pass(&mut self, stamp_us: CaptureTime) -> Option<CaptureTime> {
         let time_us = stamp_us + self.shift_us;
-        (time_us.wrapping_sub(self.last_us) <= self.silence_us && time_us < self.end_us).then(|| {
+        (time_us.wrapping_since(self.last_us) <= self.silence_us && time_us < self.end_us).then(|| {
             self.last_us = time_us;
             time_us
         })
@@ -141,14 +143,14 @@ impl Timeline {
             has_restarted: false,
             silences: Silences::default(),
             hold_from_us: MAX_TIME_US,
-            floor_us: 0,
+            floor_us: CaptureTime::ZERO,
             next_step_check: 0,
             unsortable: 0,
             clock_us: None,
-            shift_us: 0,
-            earlier_shift_us: 0,
-            taken_us: 0,
-            given_us: 0,
+            shift_us: Micros::ZERO,
+            earlier_shift_us: Micros::ZERO,
+            taken_us: CaptureTime::ZERO,
+            given_us: CaptureTime::ZERO,
             restamped: false,
             after_gap: false,
             passing: false,
@@ -166,26 +168,26 @@ impl Timeline {
         Repair { restamped: self.restamped, after_gap: self.after_gap, shift_us: self.shift_us }
     }
 
-    pub fn hold_from(&mut self, stamp_us: Option<u64>) {
+    pub fn hold_from(&mut self, stamp_us: Option<CaptureTime>) {
         self.hold_from_us = stamp_us.unwrap_or(MAX_TIME_US).min(MAX_TIME_US);
     }
 
     /// The timestamp that the capture has reached. One stray frame does not move it.
-    pub fn reached_us(&self) -> u64 {
+    pub fn reached_us(&self) -> CaptureTime {
         if self.passing {
             return self.given_us - self.shift_us;
         }
         let newest = self.unjudged.iter().rev().take(2).map(|frame| frame.time_us).min();
-        newest.max(self.clock_us).unwrap_or(0)
+        newest.max(self.clock_us).unwrap_or(CaptureTime::ZERO)
     }
 
     /// The time of a frame that follows the last one closely, while none is held. Any other frame
     /// must go through [`Timeline::hold`].
     #[inline(always)]
-    pub fn pass(&mut self, stamp_us: Option<u64>) -> Option<u64> {
+    pub fn pass(&mut self, stamp_us: Option<CaptureTime>) -> Option<CaptureTime> {
         let stamp_us = stamp_us?;
         let time_us = stamp_us + self.shift_us;
-        let silence_us = time_us.wrapping_sub(self.given_us);
+        let silence_us = time_us.wrapping_since(self.given_us);
         if !self.passing || silence_us > JUMP_US || time_us >= self.hold_from_us {
             return None;
         }
@@ -207,18 +209,18 @@ impl Timeline {
     }
 
     /// The time of the frame last given out.
-    pub fn given_us(&self) -> u64 {
+    pub fn given_us(&self) -> CaptureTime {
         self.given_us
     }
 
-    pub fn usual_silence_us(&self) -> u64 {
+    pub fn usual_silence_us(&self) -> Micros {
         self.silences.usual_us(self.given_us)
     }
 
     pub fn hold(&mut self, record: &Record, bytes: &[u8], seam: Seam, after_gap: bool) {
         let Record { link_type, wire_len, .. } = *record;
         // Writers that have no clock leave zeros.
-        let stamp_us = record.time_us.filter(|&stamp_us| stamp_us > 0 || self.position == 0);
+        let stamp_us = record.time_us.filter(|&stamp_us| stamp_us > CaptureTime::ZERO || self.position == 0);
         if std::mem::take(&mut self.passing) {
             self.taken_us = self.given_us - self.shift_us;
             self.clock_us = Some(self.taken_us);
@@ -232,8 +234,9 @@ impl Timeline {
             self.calm_needed.saturating_sub(1)
         };
         if self.position <= CALM_AFTER_JUMP.into() || self.trusts_start {
-            let follows = seam == Seam::None && now_us.wrapping_sub(self.taken_us) <= JUMP_US;
-            self.starts_calmly &= stamp_us > Some(0) && !after_gap && (self.position == 0 || follows);
+            let follows = seam == Seam::None && now_us.wrapping_since(self.taken_us) <= JUMP_US;
+            self.starts_calmly &=
+                stamp_us > Some(CaptureTime::ZERO) && !after_gap && (self.position == 0 || follows);
             if self.trusts_start && self.position == 0 {
                 (self.position, self.calm_needed) = (CALM_AFTER_JUMP.into(), 0);
             }
@@ -265,7 +268,7 @@ impl Timeline {
         self.given_us = first.time_us.min(MAX_TIME_US).max(self.given_us);
         self.restamped = first.restamped || self.given_us != first.time_us;
         let is_empty = self.unjudged.is_empty() && self.sorter.first_us().is_none();
-        let has_clock = self.clock_us.is_some_and(|clock_us| clock_us > 0);
+        let has_clock = self.clock_us.is_some_and(|clock_us| clock_us > CaptureTime::ZERO);
         self.passing = is_empty && self.calm_needed == 0 && has_clock && self.given_us == self.now_us();
         if self.passing {
             (self.unjudged, self.sorter) = Default::default();
@@ -277,7 +280,11 @@ impl Timeline {
     fn finds_gap_before(&mut self, frame: &Held) -> bool {
         let is_unsortable = frame.time_us + SMALL_STEP_US < self.given_us;
         self.unsortable = if is_unsortable { self.unsortable.saturating_add(1) } else { 0 };
-        let silence_us = if self.given_us == 0 { 0 } else { frame.time_us.saturating_sub(self.given_us) };
+        let silence_us = if self.given_us == CaptureTime::ZERO {
+            Micros::ZERO
+        } else {
+            frame.time_us.saturating_since(self.given_us)
+        };
         let is_seam_gap = frame.seam == Seam::Header
             && frame.position > FRAMES_BEFORE_SEAM_GAP
             && silence_us > SMALL_STEP_US.max(SEAM_GAP_FACTOR * self.usual_silence_us());
@@ -291,7 +298,7 @@ impl Timeline {
 
     fn is_due(&self, draining: bool) -> bool {
         self.sorter.first_us().is_some_and(|first_us| {
-            self.now_us().saturating_sub(first_us) >= self.patience.sort_window_us
+            self.now_us().saturating_since(first_us) >= self.patience.sort_window_us
                 || self.sorter.bytes() > self.sorting.max_bytes
                 || (draining && self.unjudged.is_empty())
         })
@@ -302,8 +309,8 @@ impl Timeline {
         Frame { time_us: self.given_us, ..self.released.frame() }
     }
 
-    fn now_us(&self) -> u64 {
-        self.clock_us.unwrap_or(0) + self.shift_us
+    fn now_us(&self) -> CaptureTime {
+        self.clock_us.unwrap_or(CaptureTime::ZERO) + self.shift_us
     }
 
     /// Gives the oldest unjudged frame its time and moves it to the sorter, if enough is known.
@@ -321,10 +328,10 @@ impl Timeline {
         let has_stepped = may_have_stepped && self.has_stepped();
         let Some(mut frame) = self.unjudged.pop_front() else { return false };
         if has_stepped {
-            (self.floor_us, frame.after_gap) = (self.clock_us.unwrap_or(0), true);
+            (self.floor_us, frame.after_gap) = (self.clock_us.unwrap_or(CaptureTime::ZERO), true);
         }
         if frame.restamped || (doubted && self.is_outvoted(frame.time_us)) {
-            frame.time_us = self.clock_us.or_else(|| self.witnesses().min()).unwrap_or(0);
+            frame.time_us = self.clock_us.or_else(|| self.witnesses().min()).unwrap_or(CaptureTime::ZERO);
             frame.restamped = true;
         } else {
             self.follow_clock(&mut frame);
@@ -352,24 +359,24 @@ impl Timeline {
         is_in_true_order(self.sorter.newest().take(COMPARED_FRAMES).map(Held::frame), after)
     }
 
-    fn witnesses(&self) -> impl Iterator<Item = u64> {
+    fn witnesses(&self) -> impl Iterator<Item = CaptureTime> {
         let next = self.unjudged.iter().take(self.patience.witnesses);
         next.filter(|frame| !frame.restamped).map(|frame| frame.time_us)
     }
 
     /// Whether the following frames mostly return to where the clock was, and do not go on from `stamp_us`.
-    fn is_outvoted(&self, stamp_us: u64) -> bool {
-        if stamp_us == 0 && self.clock_us.is_none() {
+    fn is_outvoted(&self, stamp_us: CaptureTime) -> bool {
+        if stamp_us == CaptureTime::ZERO && self.clock_us.is_none() {
             let next = self.unjudged.front();
             return next.is_none_or(|next| next.restamped || next.time_us > NEAR_ZERO_US);
         }
-        let near_clock_us = self.clock_us.unwrap_or(0).saturating_sub(JUMP_US);
-        let votes = |range: Range<u64>| self.witnesses().filter(|us| range.contains(us)).count();
+        let near_clock_us = self.clock_us.unwrap_or(CaptureTime::ZERO).saturating_sub(JUMP_US);
+        let votes = |range: Range<CaptureTime>| self.witnesses().filter(|us| range.contains(us)).count();
         if stamp_us < near_clock_us {
-            votes(near_clock_us..u64::MAX) > votes(0..near_clock_us)
+            votes(near_clock_us..CaptureTime::MAX) > votes(CaptureTime::ZERO..near_clock_us)
         } else {
             let near_stamp_us = stamp_us.saturating_sub(JUMP_US);
-            votes(near_clock_us..near_stamp_us) > votes(near_stamp_us..u64::MAX)
+            votes(near_clock_us..near_stamp_us) > votes(near_stamp_us..CaptureTime::MAX)
         }
     }
 
@@ -383,13 +390,16 @@ impl Timeline {
             // Time goes on from where it was, so the intervals after the step stay true.
             (self.earlier_shift_us, self.shift_us) =
                 (shift_us, now_us.min(MAX_TIME_US).max(stamp_us) - stamp_us);
-            (self.clock_us, self.floor_us, frame.after_gap) = (Some(stamp_us), 0, true);
+            (self.clock_us, self.floor_us, frame.after_gap) = (Some(stamp_us), CaptureTime::ZERO, true);
             self.has_restarted |= frame.seam == Seam::Header || stamp_us.abs_diff(first_stamp_us) < JUMP_US;
         } else if stamp_us > clock_us + JUMP_US {
             // If the clock has caught up again, the shift is no longer needed.
-            let fits = |shift_us: &u64| stamp_us + shift_us + JUMP_US >= now_us;
-            self.shift_us =
-                [0, self.earlier_shift_us].into_iter().find(fits).unwrap_or(shift_us).min(shift_us);
+            let fits = |&shift_us: &Micros| stamp_us + shift_us + JUMP_US >= now_us;
+            self.shift_us = [Micros::ZERO, self.earlier_shift_us]
+                .into_iter()
+                .find(fits)
+                .unwrap_or(shift_us)
+                .min(shift_us);
         }
         frame.after_gap |= self.shift_us != shift_us;
         frame.restamped = self.shift_us != shift_us || stamp_us < self.floor_us;

@@ -13,6 +13,7 @@ use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_inputs::{CapturedTap, Grouped};
 use crosstap_protocol::tap_buffer::Capacity;
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::output::ProgressTimer;
@@ -56,7 +57,7 @@ impl AgentArgs {
     ) -> anyhow::Result<Fleet> {
         let share_bytes = crosstap_host::memory::default_budget_bytes()? / 2 / taps.len().max(1) as u64;
         ensure!(self.buffer.is_none_or(|size| size.0 > 0), "--buffer must be more than zero");
-        let default = Capacity::for_max_lag(config.max_lag.as_micros() as u64, share_bytes);
+        let default = Capacity::for_max_lag(Micros::from_duration(config.max_lag), share_bytes);
         let options = Options {
             capacity: self.buffer.map_or(default, |size| Capacity::fixed(size.0)),
             spool_dir: self.spool.unwrap_or_else(|| config.dir.join("spool")),
@@ -79,7 +80,7 @@ pub fn open_inputs(
 ) -> anyhow::Result<Grouped> {
     process::allow_many_files()?;
     let options =
-        crosstap_inputs::Options { max_skew_us: max_skew.as_micros() as u64, threads, memory_bytes };
+        crosstap_inputs::Options { max_skew_us: Micros::from_duration(max_skew), threads, memory_bytes };
     let grouped = crosstap_inputs::open_until(arguments, options, stop_pipes)?;
     grouped.inputs().captured.iter().filter_map(CapturedTap::describe).for_each(|text| eprintln!("{text}"));
     Ok(grouped)
@@ -127,8 +128,8 @@ pub fn generate(profile: &Profile) -> Vec<(TapEntry, Recording)> {
 }
 
 /// A start time for live traffic that leaves agents a moment to connect.
-pub fn soon_us() -> u64 {
-    wall_us().next_multiple_of(1_000_000) + 1_000_000
+pub fn soon_us() -> CaptureTime {
+    wall_us().as_capture().ceil(SECOND) + SECOND
 }
 
 pub fn names_its_start(profile: &Profile) -> bool {

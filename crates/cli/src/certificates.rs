@@ -5,7 +5,7 @@ use anyhow::{Context, ensure};
 use crosstap_config::{ALL_PARTIES, Certificate, Config, Identity, parties_named, revocations_path, some_of};
 use crosstap_net::AdminClient;
 use crosstap_protocol::certificates::{CertificateStatus, DAY_S};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, SECOND};
 
 use crate::output;
 
@@ -81,7 +81,9 @@ pub fn describe_expiry(certificates: &[CertificateStatus]) -> Option<String> {
     let mut certificates = Vec::from_iter(certificates);
     certificates.sort_by_key(|certificate| certificate.expires_s);
     let first = certificates.first()?;
-    let date = humantime::format_rfc3339_seconds(output::system_time(first.expires_s.saturating_mul(SECOND)));
+    let date = humantime::format_rfc3339_seconds(output::system_time(
+        CaptureTime::ZERO + SECOND.saturating_mul(first.expires_s),
+    ));
     if !first.needs_renewal() {
         return Some(format!("no certificate expires before {date}"));
     }

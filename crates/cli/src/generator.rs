@@ -5,6 +5,7 @@ use std::sync::mpsc;
 use std::time::Duration;
 
 use crosstap_agent::{FrameSink, FrameSource, Recording};
+use crosstap_timing::CaptureTime;
 use crosstap_traffic::{Block, Draft, Profile, Traffic};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -25,11 +26,11 @@ pub fn recording(profile: &Profile, traffic: &Traffic, tap: usize) -> Recording 
 struct Generator {
     traffic: Traffic,
     tap: usize,
-    span_us: Range<u64>,
+    span_us: Range<CaptureTime>,
 }
 
 impl FrameSource for Generator {
-    fn span_us(&self) -> Range<u64> {
+    fn span_us(&self) -> Range<CaptureTime> {
         self.span_us.clone()
     }
 

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_export::Problem;
 use crosstap_sink::Sink;
+use crosstap_timing::CaptureTime;
 
 /// The width of standard output, if it is a terminal that knows it.
 pub fn screen_width() -> Option<usize> {
@@ -25,9 +26,9 @@ pub fn quoted(text: &str) -> Cow<'_, str> {
     shlex::try_quote(text).unwrap_or(text.into())
 }
 
-pub fn system_time(time_us: u64) -> SystemTime {
+pub fn system_time(time_us: CaptureTime) -> SystemTime {
     // The formatter ends with the year 9999.
-    SystemTime::UNIX_EPOCH + Duration::from_micros(time_us).min(Duration::from_secs(253_402_300_799))
+    SystemTime::UNIX_EPOCH + time_us.since_zero().to_duration().min(Duration::from_secs(253_402_300_799))
 }
 
 /// Spaces out lines of progress on standard error, more widely if that is a log.
@@ -79,7 +80,7 @@ mod tests {
 
     #[test]
     fn any_time_can_be_printed() {
-        let text = humantime::format_rfc3339_seconds(system_time(u64::MAX)).to_string();
+        let text = humantime::format_rfc3339_seconds(system_time(CaptureTime::MAX)).to_string();
         assert_eq!(text, "9999-12-31T23:59:59Z");
     }
 }

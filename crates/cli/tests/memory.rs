@@ -12,6 +12,7 @@ use std::time::Duration;
 use crosstap_config::{Config, TapEntry};
 use crosstap_local::{Launch, LocalCluster, Process};
 use crosstap_protocol::status::Status;
+use crosstap_timing::{MINUTE, SECOND};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_crosstap");
 const BUDGET_BYTES: u64 = 112 << 20;
@@ -60,7 +61,7 @@ fn survivors_keep_their_budget_through_a_failover_in_a_syn_burst() {
     let full = wait_for(&mut cluster, "fill its tables", &|status| status.totals.evicted_records > 800_000);
     cluster.nodes[0].kill().unwrap();
     // The chains of deltas are at their longest one idle timeout after the commits have become more frequent.
-    let until_us = full.committed_us + 20_000_000;
+    let until_us = full.committed_us + 20 * SECOND;
     let end = wait_for(&mut cluster, "go on without a node", &|status| status.committed_us > until_us);
 
     assert_eq!(end.nodes.iter().map(|node| node.shards).collect::<Vec<_>>(), [0, 512, 512]);
@@ -77,7 +78,7 @@ fn rolling_up_a_minute_of_a_syn_burst_leaves_the_leader_near_the_others() {
     let (_turn, dir) = (TURN.lock(), tempfile::tempdir().unwrap());
     let (mut cluster, _agent) = start_burst(dir.path());
     let begun = cluster.wait_for("commit", LIMIT, |status| status.totals.packets > 0).unwrap();
-    let until_us = begun.committed_us + 60_000_000;
+    let until_us = begun.committed_us + MINUTE;
     cluster.wait_for("run for a minute", LIMIT, |status| status.committed_us > until_us).unwrap();
 
     let mut peaks_mib =

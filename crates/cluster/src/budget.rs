@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::batch::SegmentBatch;
-use crosstap_timing::DEFAULT_IDLE_TIMEOUT_US;
+use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT_US};
 
 use crate::settings::Tuning;
 use crate::state::ClusterState;
@@ -95,13 +95,13 @@ pub(crate) struct Smallest {
 
 /// How many bytes of slices the latest steps have brought.
 #[derive(Default)]
-pub(crate) struct StepSizes(BTreeMap<u64, u64>);
+pub(crate) struct StepSizes(BTreeMap<CaptureTime, u64>);
 
 impl StepSizes {
     /// Enough to span the steps that are still arriving, and a lull.
     const KEPT: usize = 16;
 
-    pub fn add(&mut self, step_start_us: u64, bytes: u64) {
+    pub fn add(&mut self, step_start_us: CaptureTime, bytes: u64) {
         *self.0.entry(step_start_us).or_default() += bytes;
         if self.0.len() > StepSizes::KEPT {
             self.0.pop_first();
@@ -182,9 +182,9 @@ impl Tuning {
 impl Tuning {
     pub(crate) fn with_usable_bytes(usable_bytes: u64) -> Tuning {
         Tuning {
-            max_lag_us: 0,
-            commit_interval_us: 0,
-            failure_timeout_us: 0,
+            max_lag_us: Default::default(),
+            commit_interval_us: Default::default(),
+            failure_timeout_us: Default::default(),
             workers: 1,
             memory_bytes: 0,
             usable_bytes,
@@ -198,6 +198,7 @@ pub(crate) mod tests {
     use super::*;
     use crate::state::{Delta, ObjectRef};
     use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
+    use crosstap_timing::Micros;
 
     #[test]
     fn the_least_budget_that_the_error_names_is_accepted() {
@@ -224,9 +225,9 @@ pub(crate) mod tests {
             content: Content::Delta(ShardId(0)),
         };
         let object = ObjectRef { id, len, checksum: 0, holders: Default::default() };
-        let mut cluster = ClusterState::sample(&[0, 0]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]);
         std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =
-            vec![Delta { object, position_us: 0, open_connections: 0 }; deltas];
+            vec![Delta { object, position_us: CaptureTime::ZERO, open_connections: 0 }; deltas];
         cluster
     }
 
@@ -264,9 +265,9 @@ pub(crate) mod tests {
     fn the_guides_smallest_budget_holds_its_tables_with_batches_of_two_seconds() {
         let (tuning, mut cluster) = (
             Tuning::with_usable_bytes(usable_bytes(256 * MIB, 1024, 14, 2).unwrap()),
-            ClusterState::sample(&[0; 1024]),
+            ClusterState::sample(&[CaptureTime::ZERO; 1024]),
         );
-        let table_mib = [250_000, 2_000_000].map(|step_us| {
+        let table_mib = [250, 2000].map(Micros::from_millis).map(|step_us| {
             cluster.layout.step_us = step_us;
             tuning.table_bytes(&cluster, 512, 0) / MIB
         });

@@ -19,7 +19,7 @@ pub mod state;
 pub mod worker;
 
 /// The higher one, where two are in the middle.
-fn median(values: impl Iterator<Item = u64>) -> Option<u64> {
+fn median<T: Copy + Ord>(values: impl Iterator<Item = T>) -> Option<T> {
     let mut values: Vec<_> = values.collect();
     let middle = values.len() / 2;
     (!values.is_empty()).then(|| *values.select_nth_unstable(middle).1)

@@ -2,6 +2,7 @@
 
 use crosstap_slice::Grid;
 pub use crosstap_tcp::Rules;
+use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
 
 /// What is fixed when a cluster is created.
@@ -9,17 +10,17 @@ use serde::{Deserialize, Serialize};
 pub struct Layout {
     pub shards: u16,
     /// The length of a batch. Its multiples are the grid.
-    pub step_us: u64,
+    pub step_us: Micros,
 }
 
 impl Layout {
     /// The grid line at or below `time_us`.
-    pub fn floor(&self, time_us: u64) -> u64 {
+    pub fn floor(&self, time_us: CaptureTime) -> CaptureTime {
         Grid::new(self.step_us).floor(time_us)
     }
 
     /// The grid line at or above `time_us`.
-    pub fn ceil(&self, time_us: u64) -> u64 {
+    pub fn ceil(&self, time_us: CaptureTime) -> CaptureTime {
         Grid::new(self.step_us).ceil(time_us)
     }
 }
@@ -28,9 +29,9 @@ impl Layout {
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
     /// Unless the cluster state has [another](crate::state::Settings::max_lag_us).
-    pub max_lag_us: u64,
-    pub commit_interval_us: u64,
-    pub failure_timeout_us: u64,
+    pub max_lag_us: Micros,
+    pub commit_interval_us: Micros,
+    pub failure_timeout_us: Micros,
     pub workers: usize,
     pub memory_bytes: u64,
     /// The [part of it](crate::budget::usable_bytes) that the logic may fill.

@@ -5,6 +5,7 @@ use std::time::Duration;
 use crosstap_protocol::ids::ShardId;
 use crosstap_record::Record;
 use crosstap_report::RecordFilter;
+use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
 /// A node keeps at most this many matches for a question, and as many later pieces that may match.
@@ -36,7 +37,7 @@ pub struct Answer {
 pub struct ShardAnswer {
     pub shard: ShardId,
     /// The capture time that its figures reach.
-    pub position_us: u64,
+    pub position_us: CaptureTime,
     /// The open pieces that match, and the later pieces that have the wanted endpoints.
     pub records: Vec<Record>,
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use crosstap_export::Labels;
 use crosstap_protocol::ids::ShardId;
 use crosstap_report::{OpenPieces, StillOpen};
+use crosstap_timing::CaptureTime;
 
 use crate::{Answer, ShardAnswer};
 
@@ -16,7 +17,7 @@ const RUNS_LISTED: usize = 32;
 pub struct Survey {
     pub pieces: OpenPieces,
     /// The capture time that the figures of all answering shards reach. `None` before any packet.
-    pub position_us: Option<u64>,
+    pub position_us: Option<CaptureTime>,
     /// Whether more connections match than were sent.
     pub has_more: bool,
     /// Why connections or figures may be missing otherwise.
@@ -70,7 +71,11 @@ impl Survey {
         ];
         let taps = all.taps.into_iter().map(|name| (name, String::new())).collect();
         Survey {
-            position_us: shards.values().map(|answer| answer.position_us).min().filter(|&us| us > 0),
+            position_us: shards
+                .values()
+                .map(|answer| answer.position_us)
+                .min()
+                .filter(|&time| time > CaptureTime::ZERO),
             pieces: OpenPieces {
                 records: shards.into_values().flat_map(|answer| answer.records).collect(),
                 labels: Labels::new(taps, Default::default()),
@@ -102,14 +107,18 @@ fn describe_silence(shards: &[u16], shard_count: u16, failures: &[String]) -> St
 mod tests {
     use super::*;
 
-    fn answer(shards: &[u16], position_us: u64) -> Result<Answer, String> {
+    fn at(second: u64) -> CaptureTime {
+        CaptureTime::from_secs(second)
+    }
+
+    fn answer(shards: &[u16], position_us: CaptureTime) -> Result<Answer, String> {
         let shard = |&id| ShardAnswer { shard: ShardId(id), position_us, records: Vec::new() };
         Ok(Answer { shards: shards.iter().map(shard).collect(), ..Answer::default() })
     }
 
     #[test]
     fn shards_without_an_answer_are_named_with_the_cause() {
-        let survey = Survey::of(6, vec![answer(&[0, 4], 7), Err("node n2: no answer".into())]);
+        let survey = Survey::of(6, vec![answer(&[0, 4], at(7)), Err("node n2: no answer".into())]);
         let doubt =
             "4 of 6 shards did not answer, so their connections are unknown: 1-3, 5. node n2: no answer";
         assert_eq!(survey.doubts, [doubt]);
@@ -117,8 +126,10 @@ mod tests {
 
     #[test]
     fn a_moved_shard_counts_once_and_its_old_owner_is_not_missed() {
-        let survey =
-            Survey::of(2, vec![answer(&[0, 1], 9), answer(&[1], 7), Err("node n3: no answer".into())]);
-        assert_eq!((survey.position_us, survey.doubts), (Some(9), vec![]));
+        let survey = Survey::of(
+            2,
+            vec![answer(&[0, 1], at(9)), answer(&[1], at(7)), Err("node n3: no answer".into())],
+        );
+        assert_eq!((survey.position_us, survey.doubts), (Some(at(9)), vec![]));
     }
 }

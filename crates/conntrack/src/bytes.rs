@@ -1,5 +1,7 @@
 //! Numbers and lengths, as deltas and packed tables hold them.
 
+use crosstap_timing::CaptureTime;
+
 /// In place of the length byte, says that the length follows as a `u64`.
 const LONG: u8 = u8::MAX;
 
@@ -30,4 +32,12 @@ pub(crate) fn put<const COUNT: usize>(out: &mut Vec<u8>, numbers: [u64; COUNT]) 
 pub(crate) fn take<const COUNT: usize>(input: &mut &[u8]) -> Option<[u64; COUNT]> {
     let numbers = input.split_off(..8 * COUNT)?.as_chunks().0;
     Some(std::array::from_fn(|at| u64::from_le_bytes(numbers[at])))
+}
+
+pub(crate) fn put_times<const COUNT: usize>(out: &mut Vec<u8>, times: [CaptureTime; COUNT]) {
+    put(out, times.map(CaptureTime::as_micros));
+}
+
+pub(crate) fn take_times<const COUNT: usize>(input: &mut &[u8]) -> Option<[CaptureTime; COUNT]> {
+    Some(take(input)?.map(CaptureTime::from_micros))
 }

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use crosstap_record::{Ending, Record};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use crate::schedule::timeline::Timeline;
 use crate::table::entry::Entry;
@@ -18,7 +19,7 @@ pub(crate) struct Closed<'a, const N: usize, S> {
     /// The ending that its packets show.
     pub own_ending: Ending,
     /// An outage in this time may have hidden one of its packets. It ends as the record closes.
-    pub window: Range<u64>,
+    pub window: Range<CaptureTime>,
 }
 
 /// Why a record closes.
@@ -28,7 +29,7 @@ pub(crate) enum CloseCause {
     EndOfFeed,
     Evicted,
     /// Closed early, to make room on its key for a connection that began at this time.
-    Displaced(u64),
+    Displaced(CaptureTime),
 }
 
 impl CloseCause {
@@ -43,10 +44,10 @@ impl CloseCause {
     }
 
     #[inline]
-    pub fn closed_us(self, last_seen_us: u64, time: &Timeline) -> u64 {
+    pub fn closed_us(self, last_seen_us: CaptureTime, time: &Timeline) -> CaptureTime {
         match self {
             CloseCause::Idle => time.deadline_us(last_seen_us),
-            CloseCause::Displaced(now_us) => now_us + 1,
+            CloseCause::Displaced(now_us) => now_us + MICROSECOND,
             CloseCause::EndOfFeed => time.horizon_us(),
             CloseCause::Evicted => time.clock_us(),
         }

@@ -13,7 +13,7 @@ use axum::routing::get;
 use axum::{Json, Router};
 use clap::ValueEnum;
 use crosstap_connections::Survey;
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::minute_start;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
@@ -22,6 +22,7 @@ use crosstap_report::{
     find_connections, find_records, latest_minute_us, pause_notes, reached_us, report_with_open,
 };
 use crosstap_sink::{Order, Sink, SinkError};
+use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 use futures::future::OptionFuture;
 use serde_json::json;
@@ -80,10 +81,10 @@ async fn describe_sink(
     let latest_us = latest_minute_us(&api.sink).await?;
     let reached_us =
         OptionFuture::from(latest_us.map(|minute_us| reached_us(&api.sink, minute_us))).await.transpose()?;
-    let now_us = crosstap_host::clock::wall_us();
+    let now_us = crosstap_host::clock::wall_us().as_capture();
     let Shown { minutes, finished } = asked.resolve(latest_us, now_us)?;
-    let text = |time_us: u64| Value::Time(time_us as i64);
-    let span = |minutes: Range<u64>| json!({ "from": text(minutes.start * MINUTE_US), "to": text(minutes.end * MINUTE_US) });
+    let text = Value::Time;
+    let span = |minutes: Range<u64>| json!({ "from": text(minute_start(minutes.start)), "to": text(minute_start(minutes.end)) });
     Ok(Json(json!({
         "address": api.sink.address(),
         "latest_minute": latest_us.map(text),
@@ -182,7 +183,7 @@ async fn open_connections(
         "stopped_by": (has_more || found.count > RECORDS_SHOWN).then_some("count"),
         "rows": rows,
         "words": words,
-        "as_of": position_us.map(|time_us| Value::Time(time_us as i64)),
+        "as_of": position_us.map(Value::Time),
         "doubts": doubts,
     })))
 }
@@ -197,7 +198,7 @@ struct Latest {
     /// The nodes still hold them.
     is_held: bool,
     /// By `last_seen`, and then in the order of finding.
-    rows: BTreeMap<(u64, usize), (Vec<Value>, Explanation)>,
+    rows: BTreeMap<(CaptureTime, usize), (Vec<Value>, Explanation)>,
     count: usize,
     problems: Vec<Problem>,
 }

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::time::Duration;
 
 use crosstap_export::TapHealth;
-use crosstap_export::layout::{MINUTE_US, minute_of};
+use crosstap_export::layout::minute_of;
 use crosstap_report::{ReportError, TimeRange};
+use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 /// A running cluster's latest minute ended less than this many minutes ago.
 const SILENT_MINUTES: u64 = 2;
 /// Its latest sample is younger than this. The page asks every 10 s, and so warns within 30.
-const OLD_US: u64 = 2 * TapHealth::INTERVAL_US;
+const OLD_US: Micros = TapHealth::INTERVAL_US.times(2);
 
 /// The times in the page's address.
 #[derive(clap::Args)]
@@ -32,11 +33,11 @@ pub struct Shown {
 }
 
 impl Period {
-    pub fn resolve(&self, latest_us: Option<u64>, now_us: u64) -> Result<Shown, ReportError> {
-        let end_us = latest_us.map(|latest_us| latest_us + MINUTE_US);
+    pub fn resolve(&self, latest_us: Option<CaptureTime>, now_us: CaptureTime) -> Result<Shown, ReportError> {
+        let end_us = latest_us.map(|latest_us| latest_us + MINUTE);
         let to_us = self.time.to_us.or(end_us);
         let from_us =
-            self.time.from_us.or(to_us.map(|to_us| to_us.saturating_sub(self.range.as_micros() as u64)));
+            self.time.from_us.or(to_us.map(|to_us| to_us.saturating_sub(Micros::from_duration(self.range))));
         let time = TimeRange { from_us, to_us };
         if time.is_backwards() {
             return Err(ReportError::Question(
@@ -53,20 +54,20 @@ impl Period {
 }
 
 /// How old the sink's newest data is, if a running cluster would have written more since.
-pub fn silent_seconds(reached_us: u64, now_us: u64) -> Option<u64> {
-    now_us
-        .checked_sub(reached_us)
-        .filter(|&age_us| age_us > OLD_US)
-        .map(|age_us| Duration::from_micros(age_us).as_secs())
+pub fn silent_seconds(reached_us: CaptureTime, now_us: CaptureTime) -> Option<u64> {
+    now_us.checked_since(reached_us).filter(|&age_us| age_us > OLD_US).map(Micros::as_secs)
 }
 
 #[cfg(test)]
 mod tests {
+    use crosstap_export::layout::minute_start;
+    use crosstap_timing::SECOND;
+
     use super::*;
 
     fn last_hour(latest: u64, now: u64) -> Shown {
         let period = Period { time: TimeRange::default(), range: Duration::from_secs(3600) };
-        period.resolve(Some(latest * MINUTE_US), now * MINUTE_US + 20_000_000).unwrap()
+        period.resolve(Some(minute_start(latest)), minute_start(now) + 20 * SECOND).unwrap()
     }
 
     #[test]
@@ -79,6 +80,9 @@ mod tests {
     fn a_sink_that_has_stopped_growing_is_finished_and_says_how_old_it_is() {
         let old = Shown { minutes: Some(941..1001), finished: Some(941..1001) };
         assert_eq!(last_hour(1000, 1005), old);
-        assert_eq!([0, 19, 26].map(|now| silent_seconds(5_000_000, now * 1_000_000)), [None, None, Some(21)]);
+        assert_eq!(
+            [0, 19, 26].map(|now| silent_seconds(CaptureTime::from_secs(5), CaptureTime::from_secs(now))),
+            [None, None, Some(21)]
+        );
     }
 }

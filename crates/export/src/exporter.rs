@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, Output, Record, RecordBatch, Taps};
+use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
 use crate::batches::{Batches, Taker};
@@ -87,12 +88,12 @@ impl Exporter {
     }
 
     /// Notes for the reports that the feed of `tap`, which must be in the labels, was missing.
-    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<u64>) {
+    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<CaptureTime>) {
         self.writer.gaps.note(tap, gap_us);
     }
 
     /// Notes for the reports that a shard was paused.
-    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<u64>) {
+    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<CaptureTime>) {
         self.writer.pauses.note(shard, span_us);
     }
 

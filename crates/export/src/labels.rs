@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 
 use crosstap_packet::TapId;
 use crosstap_record::Taps;
+use crosstap_timing::SignedMicros;
 
 use crate::PrefixGroups;
 use crate::summary::{NameId, Names};
@@ -19,7 +20,7 @@ pub struct Labels {
     names: Names,
     /// By tap.
     name_ids: Vec<NameIds>,
-    clock_corrections_us: BTreeMap<NameId, i64>,
+    clock_corrections_us: BTreeMap<NameId, SignedMicros>,
     /// By tap: its place in the order of the names.
     ranks: OnceLock<Vec<u16>>,
 }
@@ -56,11 +57,11 @@ impl Labels {
     }
 
     /// Notes for the summaries that `correction_us` was taken off the tap's timestamps.
-    pub fn set_clock_correction(&mut self, tap: TapId, correction_us: i64) {
+    pub fn set_clock_correction(&mut self, tap: TapId, correction_us: SignedMicros) {
         self.clock_corrections_us.insert(self.name_ids(tap).tap, correction_us);
     }
 
-    pub(crate) fn clock_corrections_us(&self) -> &BTreeMap<NameId, i64> {
+    pub(crate) fn clock_corrections_us(&self) -> &BTreeMap<NameId, SignedMicros> {
         &self.clock_corrections_us
     }
 

@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use chrono::{DateTime, NaiveDateTime, Utc};
+use crosstap_timing::{CaptureTime, MINUTE};
 use siphasher::sip::SipHasher;
 
 pub const RECORDS: &str = "connections";
@@ -35,23 +36,32 @@ pub fn marker_name(secret: &[u8; 16]) -> String {
     format!("{MARKER_PREFIX}{:016x}", SipHasher::new_with_key(secret).hash(b"the sink's marker"))
 }
 
-pub const MINUTE_US: u64 = 60_000_000;
 pub const DAY_MINUTES: u64 = 24 * 60;
 /// The last minute of the year 9999. Later times are filed under it.
 const LAST_MINUTE: u64 = 253_402_300_799 / 60;
 
 /// The number of the minute, counted from the Unix epoch, that holds `time_us`.
-pub fn minute_of(time_us: u64) -> u64 {
-    (time_us / MINUTE_US).min(LAST_MINUTE)
+pub fn minute_of(time_us: CaptureTime) -> u64 {
+    (time_us.since_zero() / MINUTE).min(LAST_MINUTE)
 }
 
-fn start_of(minute: u64) -> DateTime<Utc> {
+/// How many minutes begin before `end_us`.
+pub fn minutes_until(end_us: CaptureTime) -> u64 {
+    end_us.as_micros().div_ceil(MINUTE.as_micros())
+}
+
+/// When a minute begins. The open end of a range of minutes, `u64::MAX`, gives the latest time.
+pub const fn minute_start(minute: u64) -> CaptureTime {
+    CaptureTime::from_micros(minute.saturating_mul(MINUTE.as_micros()))
+}
+
+fn date_of(minute: u64) -> DateTime<Utc> {
     DateTime::from_timestamp(minute.min(LAST_MINUTE) as i64 * 60, 0).expect("minutes end with the year 9999")
 }
 
 /// `ROOT/2027-01-05/09/41`
 pub fn minute_folder(root: &str, minute: u64) -> String {
-    format!("{root}/{}", start_of(minute).format("%Y-%m-%d/%H/%M"))
+    format!("{root}/{}", date_of(minute).format("%Y-%m-%d/%H/%M"))
 }
 
 /// Where the mark lies that says that some of a minute's traffic was given up.
@@ -68,7 +78,7 @@ pub fn summary_minute(path: &str) -> Option<u64> {
 /// `2027-01-05 09:41`, or `2027-01-05 09:41 to 2027-01-05 09:43` with both ends included.
 pub fn minutes_text(minutes: Range<u64>) -> String {
     let [first, last] =
-        [minutes.start, minutes.end - 1].map(|minute| start_of(minute).format("%Y-%m-%d %H:%M"));
+        [minutes.start, minutes.end - 1].map(|minute| date_of(minute).format("%Y-%m-%d %H:%M"));
     if minutes.end - minutes.start == 1 { first.to_string() } else { format!("{first} to {last}") }
 }
 

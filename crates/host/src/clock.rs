@@ -3,13 +3,13 @@
 use std::sync::LazyLock;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_timing::{ClockId, Now, SteadyTime};
+use crosstap_timing::{ClockId, MILLISECOND, Micros, Now, SteadyTime, WallTime};
 use rustix::time::clock_gettime;
 use siphasher::sip::SipHasher13;
 
-/// Microseconds since the Unix epoch.
-pub fn wall_us() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+/// A clock that is set before the Unix epoch reads zero.
+pub fn wall_us() -> WallTime {
+    WallTime::ZERO + Micros::from_duration(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
 pub fn steady() -> SteadyTime {
@@ -23,8 +23,8 @@ pub fn now() -> Now {
         let before = steady();
         let uptime = Duration::try_from(clock_gettime(rustix::time::ClockId::Boottime)).unwrap_or_default();
         let (wall_us, steady) = (wall_us(), steady());
-        if steady - before < 1000 {
-            return Now { steady, uptime_us: uptime.as_micros() as u64, wall_us };
+        if steady - before < MILLISECOND {
+            return Now { steady, uptime_us: Micros::from_duration(uptime), wall_us };
         }
     }
 }

@@ -6,6 +6,7 @@
 use crosstap_capture::{CaptureFile, Repair};
 use crosstap_packet::{Frame, Parsed};
 use crosstap_slice::{Batcher, Cutter, Feed};
+use crosstap_timing::CaptureTime;
 
 use crate::input::SMALL_BYTES;
 use crate::packets::Packets;
@@ -45,7 +46,7 @@ pub type Early<T> = Option<(T, EarlyEnd)>;
 /// For [`CapturedTap::read_rest`].
 #[derive(Clone, Copy)]
 pub struct EarlyEnd {
-    pub(crate) last_us: u64,
+    pub(crate) last_us: CaptureTime,
 }
 
 /// Whether the taps are all small, and together fit an eighth of the memory.
@@ -78,7 +79,7 @@ impl<C: Cutter> Attempt<C> {
     pub fn parse<'f>(
         &mut self,
         frames: impl Iterator<Item = Frame<'f>>,
-        each: impl FnMut(&Parsed, u64),
+        each: impl FnMut(&Parsed, CaptureTime),
     ) -> u64 {
         let Some(feed) = &mut self.feed else { return self.packets.parse(frames, each) };
         let before = feed.counters().read();

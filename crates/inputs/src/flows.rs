@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 
 use crosstap_capture::STEADY_US;
 use crosstap_packet::{Brief, Flags, Flow, Parsed, Side};
+use crosstap_timing::{CaptureTime, Micros};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 
@@ -18,8 +19,8 @@ pub struct Flows {
     pub directions: HashMap<Flow, Direction>,
     /// SYNs and SYN-ACKs.
     openings: [u64; 2],
-    span_us: Option<(u64, u64)>,
-    pub longest_silence_us: u64,
+    span_us: Option<(CaptureTime, CaptureTime)>,
+    pub longest_silence_us: Micros,
 }
 
 /// Stands for a direction, alike at every tap.
@@ -90,20 +91,20 @@ impl Direction {
 impl Flows {
     /// Returns what is known of the packet, if its direction was being followed already.
     #[inline(always)]
-    pub fn add(&mut self, packet: &Parsed, time_us: u64) -> Option<Known> {
+    pub fn add(&mut self, packet: &Parsed, time_us: CaptureTime) -> Option<Known> {
         self.add_if(packet, time_us, !self.is_full())
     }
 
     /// Follows only directions that `other` has.
-    pub fn add_shared_with(&mut self, packet: &Parsed, time_us: u64, other: &Flows) {
+    pub fn add_shared_with(&mut self, packet: &Parsed, time_us: CaptureTime, other: &Flows) {
         self.add_if(packet, time_us, other.directions.contains_key(&packet.flow));
     }
 
     #[inline(always)]
-    fn add_if(&mut self, packet: &Parsed, time_us: u64, takes_new: bool) -> Option<Known> {
+    fn add_if(&mut self, packet: &Parsed, time_us: CaptureTime, takes_new: bool) -> Option<Known> {
         let (flow, brief) = (&packet.flow, &packet.brief());
         let last_us = std::mem::replace(&mut self.span_us.get_or_insert((time_us, time_us)).1, time_us);
-        self.longest_silence_us = self.longest_silence_us.max(time_us.saturating_sub(last_us));
+        self.longest_silence_us = self.longest_silence_us.max(time_us.saturating_since(last_us));
         if brief.flags().any(Flags::SYN) {
             self.openings[usize::from(brief.flags().any(Flags::ACK))] += 1;
         }
@@ -141,19 +142,19 @@ impl Flows {
         self.directions.len() >= MAX_DIRECTIONS
     }
 
-    pub fn first_us(&self) -> Option<u64> {
+    pub fn first_us(&self) -> Option<CaptureTime> {
         self.span_us.map(|(first_us, _)| first_us)
     }
 
-    pub fn last_us(&self) -> Option<u64> {
+    pub fn last_us(&self) -> Option<CaptureTime> {
         self.span_us.map(|(_, last_us)| last_us)
     }
 
     /// The shortest silence that cannot be chance, if traffic is steady.
-    pub fn improbable_silence_us(&self) -> Option<u64> {
+    pub fn improbable_silence_us(&self) -> Option<Micros> {
         let (first_us, last_us) = self.span_us?;
         let connections = self.openings[0].max(self.openings[1]).max(self.directions.len() as u64 / 2);
-        let span_us = last_us.saturating_sub(first_us);
+        let span_us = last_us.saturating_since(first_us);
         // An idle spell is left out, unless the rest is a mere burst.
         let busy_us = Some(span_us.saturating_sub(self.longest_silence_us)).filter(|&us| us >= STEADY_US);
         let interval_us = busy_us.unwrap_or(span_us) / connections.max(1);

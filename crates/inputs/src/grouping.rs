@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{bail, ensure};
 use crosstap_capture::{CaptureFile, Interfaces, MAX_OVERLAP_US};
+use crosstap_timing::{CaptureTime, SignedMicros};
 use rayon::prelude::*;
 
 use crate::arguments::List;
@@ -19,7 +20,7 @@ pub type Files = Vec<Arc<Input>>;
 const MAX_READERS: usize = 16;
 
 /// The taps, in name order.
-pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: i64) -> anyhow::Result<Vec<CapturedTap>> {
+pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: SignedMicros) -> anyhow::Result<Vec<CapturedTap>> {
     let grouper = Grouper { tolerance_us };
     let (mut named, mut listed) = (BTreeMap::<String, Files>::new(), Vec::new());
     let mut found = BTreeMap::<String, Vec<Files>>::new();
@@ -68,12 +69,13 @@ fn clash(one: &Input, other: &Input, name: &str) -> anyhow::Error {
 
 /// By their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
 pub fn in_order(mut files: Files) -> Files {
-    files.sort_by_cached_key(|file| (file.head.first_us.unwrap_or(u64::MAX), names::rank(&file.path)));
+    files
+        .sort_by_cached_key(|file| (file.head.first_us.unwrap_or(CaptureTime::MAX), names::rank(&file.path)));
     files
 }
 
 struct Grouper {
-    tolerance_us: i64,
+    tolerance_us: SignedMicros,
 }
 
 impl Grouper {
@@ -154,7 +156,7 @@ impl Grouper {
         const MAX_STARTS: usize = 6;
         let is_after_silence = |&at: &usize| {
             let silent_from_us =
-                files[at].head.first_us.map(|us| us.saturating_sub(self.tolerance_us as u64));
+                files[at].head.first_us.map(|us| us.saturating_sub(self.tolerance_us.unsigned_abs()));
             at == 0 || silent_from_us.is_some_and(|from_us| files[at - 1].end_by(from_us).is_some())
         };
         let starts = Vec::from_iter((0..files.len()).filter(is_after_silence).take(MAX_STARTS));
@@ -179,7 +181,7 @@ impl Grouper {
 pub fn follows_in_time(earlier: &Input, later: &Input) -> bool {
     earlier.head.first_us.zip(later.head.first_us).is_some_and(|(earlier_us, later_us)| {
         // Frames from several queues overlap a little where the file is changed.
-        let overlap_us = MAX_OVERLAP_US.min(later_us.saturating_sub(earlier_us) / 10);
+        let overlap_us = MAX_OVERLAP_US.min(later_us.saturating_since(earlier_us) / 10);
         later_us > earlier_us && earlier.end_by(later_us + overlap_us).is_some()
     })
 }

@@ -12,6 +12,7 @@ use crosstap_capture::{
     CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces, Repair, Sorting,
 };
 use crosstap_packet::{Frame, TcpSearch};
+use crosstap_timing::{CaptureTime, SECOND};
 use rayon::prelude::*;
 
 use crate::arguments::List;
@@ -36,7 +37,7 @@ pub struct Input {
     pub head: Head,
     /// The empty files that were left out of its folder. One may be a lost part of its rotation.
     pub empty_neighbours: Arc<[PathBuf]>,
-    last_us: OnceLock<u64>,
+    last_us: OnceLock<CaptureTime>,
     parts: OnceLock<Arc<Parts>>,
 }
 
@@ -44,9 +45,9 @@ pub struct Input {
 #[derive(Default)]
 pub struct Head {
     /// `None` if there is no frame.
-    pub first_us: Option<u64>,
+    pub first_us: Option<CaptureTime>,
     /// The highest timestamp, without what a step back adds to later ones.
-    pub reached_us: u64,
+    pub reached_us: CaptureTime,
     /// See [`CaptureFile::has_restarted`].
     pub restarts: bool,
     /// See [`CaptureFile::starts_calmly`].
@@ -158,12 +159,12 @@ impl Input {
     fn look_at_head(&mut self, trusts: bool) -> Option<CaptureFile> {
         self.head.starts_calmly = trusts;
         let (mut head, mut frames, mut repeats, mut is_coarse) = (Head::default(), 0, 0, true);
-        let (mut search, mut bytes, mut last_us) = (TcpSearch::default(), 0, 0);
+        let (mut search, mut bytes, mut last_us) = (TcpSearch::default(), 0, CaptureTime::ZERO);
         let capture = self.look_at_stamps(&Interfaces::All, |frame, stamp_us| {
             search.add(*frame);
             bytes += frame.data.len() as u64 + RECORD_HEADER_BYTES;
             repeats += u64::from(head.first_us.is_some() && frame.time_us == last_us);
-            is_coarse &= frame.time_us.is_multiple_of(1_000_000);
+            is_coarse &= frame.time_us.floor(SECOND) == frame.time_us;
             head.first_us.get_or_insert(frame.time_us);
             (head.reached_us, last_us, frames) = (head.reached_us.max(stamp_us), frame.time_us, frames + 1);
             frames < HEAD_FRAMES
@@ -224,11 +225,11 @@ impl Input {
 
     /// Opens it for a look before the real reading.
     pub fn open_preview(&self, interfaces: &Interfaces) -> Option<CaptureFile> {
-        self.open_preview_from(0, interfaces)
+        self.open_preview_from(CaptureTime::ZERO, interfaces)
     }
 
     /// Its bytes without most of the records from before `from_us`, if it is a file that can be entered in the middle.
-    fn bytes_from(&self, from_us: u64) -> Option<Box<dyn Read + Send>> {
+    fn bytes_from(&self, from_us: CaptureTime) -> Option<Box<dyn Read + Send>> {
         let can_seek = self.compression.is_none() && !self.is_pipe();
         let skipped = self.contents.bytes_before(from_us).filter(|_| can_seek)?;
         let mut rest = File::open(&self.path).ok()?;
@@ -237,7 +238,7 @@ impl Input {
     }
 
     /// Opens it for a look that needs no frame from before `from_us`. It may still give some.
-    pub fn open_preview_from(&self, from_us: u64, interfaces: &Interfaces) -> Option<CaptureFile> {
+    pub fn open_preview_from(&self, from_us: CaptureTime, interfaces: &Interfaces) -> Option<CaptureFile> {
         let reader =
             self.part(interfaces).or_else(|| self.bytes_from(from_us)).or_else(|| self.bytes().ok())?;
         let mut capture = CaptureFile::sorting("", reader, interfaces.clone()).ok()?;
@@ -265,7 +266,7 @@ impl Input {
     fn look_at_stamps(
         &self,
         interfaces: &Interfaces,
-        mut each: impl FnMut(&Frame, u64) -> bool,
+        mut each: impl FnMut(&Frame, CaptureTime) -> bool,
     ) -> Option<CaptureFile> {
         let mut capture = self.open_preview(interfaces)?;
         while let Ok(Some((frame, Repair { shift_us, .. }))) = capture.next_with_repair()
@@ -281,9 +282,9 @@ impl Input {
     }
 
     /// The highest timestamp that is believed, unless that is after `limit_us`.
-    pub fn end_by(&self, limit_us: u64) -> Option<u64> {
+    pub fn end_by(&self, limit_us: CaptureTime) -> Option<CaptureTime> {
         if self.last_us.get().is_none() && self.head.reached_us <= limit_us {
-            let mut last_us = 0;
+            let mut last_us = CaptureTime::ZERO;
             self.look_at_stamps(&Interfaces::All, |_, stamp_us| {
                 last_us = last_us.max(stamp_us);
                 last_us <= limit_us
@@ -305,6 +306,8 @@ impl Input {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_timing::SignedMicros;
+
     use super::*;
     use crate::grouping;
 
@@ -336,7 +339,7 @@ mod tests {
                 let next = || capture.next_frame().unwrap().map(|frame| (frame.time_us, frame.data.to_vec()));
                 Vec::from_iter(std::iter::from_fn(next))
             };
-            let all = frames_from(0);
+            let all = frames_from(CaptureTime::ZERO);
             let (from_us, _) = all[FRAMES as usize * 3 / 4];
             let later = frames_from(from_us);
             assert_eq!(all.len(), FRAMES as usize);
@@ -354,7 +357,9 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, Vec::from_iter(words.flat_map(u32::to_le_bytes))).unwrap();
         let files = vec![Arc::new(Input::new(None, file.path().into()).unwrap())];
-        let taps = grouping::group(vec![List { name: None, folder: Some("m".into()), files }], 0).unwrap();
+        let taps =
+            grouping::group(vec![List { name: None, folder: Some("m".into()), files }], SignedMicros::ZERO)
+                .unwrap();
         drop(file);
         assert_eq!(taps.len(), 40);
         for tap in taps {

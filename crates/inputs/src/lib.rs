@@ -30,6 +30,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, bail, ensure};
+use crosstap_timing::{Micros, SignedMicros};
 
 use crate::arguments::List;
 pub use crate::early::{Early, EarlyEnd, EarlyReader};
@@ -40,7 +41,7 @@ pub use crate::tap::CapturedTap;
 #[derive(Clone, Copy)]
 pub struct Options {
     /// How far a tap's clock may be off.
-    pub max_skew_us: u64,
+    pub max_skew_us: Micros,
     /// At least one.
     pub threads: usize,
     /// The process's budget. Small taps are read early only if they fit an eighth of it.
@@ -58,7 +59,7 @@ pub struct Inputs {
 pub struct Grouped {
     inputs: Inputs,
     pool: rayon::ThreadPool,
-    tolerance_us: i64,
+    tolerance_us: SignedMicros,
     memory_bytes: u64,
 }
 
@@ -85,7 +86,7 @@ pub fn open_until(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
     let pool = pool.with_context(|| format!("cannot start {} threads", options.threads))?;
     // Two taps may be off in opposite directions.
-    let tolerance_us = 2 * options.max_skew_us as i64;
+    let tolerance_us = options.max_skew_us.signed() * 2;
     let captured = pool.install(|| {
         let folders = Vec::from_iter(lists.iter().map(List::taps_folder));
         let lists = input::survey(lists, &stop)?;
@@ -140,13 +141,14 @@ impl Grouped {
                 return Vec::from_iter(taps.iter().map(|_| None));
             }
             let early = clocks::align(taps, tolerance_us, memory_bytes, reader);
-            let is_right = |tap: &CapturedTap| tap.clock_offset_us == 0 && tap.gaps.is_empty();
+            let is_right =
+                |tap: &CapturedTap| tap.clock_offset_us == SignedMicros::ZERO && tap.gaps.is_empty();
             early.into_iter().zip(&*taps).map(|(early, tap)| early.filter(|_| is_right(tap))).collect()
         });
         (inputs, early)
     }
 }
 
-fn seconds(span_us: u64) -> String {
-    format!("{:.3} s", span_us as f64 / 1e6)
+fn seconds(span_us: Micros) -> String {
+    format!("{:.3} s", span_us.as_secs_f64())
 }

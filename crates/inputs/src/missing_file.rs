@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
 use crosstap_packet::{Parsed, Parser};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::flows::{Flows, ahead};
 use crate::input::{HEAD_FRAMES, Input};
@@ -19,17 +20,17 @@ const LENGTH_PARTS: u64 = 8;
 /// For each of a tap's files, in time order: whether most last equally long, and one more would fit before it.
 pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
     let starts_us = Vec::from_iter(files.iter().map_while(|file| file.head.first_us));
-    let mut lengths_us = Vec::from_iter(starts_us.windows(2).map(|pair| pair[1].saturating_sub(pair[0])));
+    let mut lengths_us = Vec::from_iter(starts_us.windows(2).map(|pair| pair[1].saturating_since(pair[0])));
     lengths_us.sort_unstable();
-    let usual_us = lengths_us.get(lengths_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+    let usual_us = lengths_us.get(lengths_us.len().saturating_sub(1) / 2).copied().unwrap_or_default();
     let usual = lengths_us.iter().filter(|us| us.abs_diff(usual_us) < usual_us / LENGTH_PARTS).count();
     let (is_even, least_us) =
         (usual > 1 && 2 * usual >= lengths_us.len(), usual_us - usual_us / LENGTH_PARTS);
     let is_hole = |at: usize| {
         let (earlier, later, idle) = (&files[at - 1], &files[at], &files[starts_us.len()..]);
         let last_us = earlier.contents.order_of(&Interfaces::All).last_us;
-        starts_us[at].saturating_sub(starts_us[at - 1]) >= 2 * least_us
-            && starts_us[at].saturating_sub(last_us) >= least_us
+        starts_us[at].saturating_since(starts_us[at - 1]) >= 2 * least_us
+            && starts_us[at].saturating_since(last_us) >= least_us
             && !idle.iter().any(|file| names::is_between(&earlier.path, &file.path, &later.path))
     };
     (0..files.len()).map(|at| is_even && (1..starts_us.len()).contains(&at) && is_hole(at)).collect()
@@ -40,7 +41,7 @@ pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
 /// If their counters say that `later` is the next, a silence alone is not enough.
 pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces, is_next: bool) -> bool {
     let (mut after, mut before, mut packet) = (Flows::default(), Flows::default(), Parsed::default());
-    let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, 0);
+    let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, CaptureTime::ZERO);
     let later_capture = later.look_at_frames(interfaces, |frame| {
         first_us.get_or_insert(frame.time_us);
         if parser.parse_into(frame, &mut packet).is_ok() {
@@ -58,8 +59,8 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
     });
     let (Some(first_us), Some(_)) = (first_us, before.first_us()) else { return false };
     let silences_us = [later_capture, earlier_capture].into_iter().flatten().map(|c| c.usual_silence_us());
-    let silence_us = first_us.saturating_sub(last_us);
-    let is_unusual = silence_us > UNUSUAL * silences_us.max().unwrap_or(0);
+    let silence_us = first_us.saturating_since(last_us);
+    let is_unusual = silence_us > UNUSUAL * silences_us.max().unwrap_or(Micros::ZERO);
 
     let (mut carried_on, mut skipped, mut unexplained) = (0, 0, false);
     for (id, now) in after.directions.iter().filter(|(_, now)| !now.opened) {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use anyhow::{anyhow, ensure};
 use crosstap_capture::MAX_OVERLAP_US;
+use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use crate::grouping::{Files, follows_in_time, in_order, split_by};
 use crate::input::Input;
@@ -27,7 +28,7 @@ pub fn refuse_within_tap(tap: &CapturedTap) -> anyhow::Result<()> {
         let Some(mut capture) = earlier.open_preview(&tap.interfaces) else { continue };
         capture.expect_file(Some(first_us));
         while let Ok(Some(_)) = capture.next_frame() {}
-        let overlap_us = capture.reached_us().saturating_sub(first_us);
+        let overlap_us = capture.reached_us().saturating_since(first_us);
         ensure!(
             overlap_us <= MAX_OVERLAP_US,
             "{} begins {} before {} ends, so they cannot both be tap {}; write a NAME= for each if they are two taps'; \
@@ -43,14 +44,14 @@ pub fn refuse_within_tap(tap: &CapturedTap) -> anyhow::Result<()> {
 
 /// Takes like-named files, in groups that are to be a tap each. Where their names could be one rotation's, some groups
 /// must run together, and each of the others must have its middle in the time of one of those.
-pub fn refuse_split_rotation(groups: &[Files], tolerance_us: i64) -> anyhow::Result<()> {
+pub fn refuse_split_rotation(groups: &[Files], tolerance_us: SignedMicros) -> anyhow::Result<()> {
     let timed =
         |files: &Files| Files::from_iter(files.iter().filter(|file| file.head.first_us.is_some()).cloned());
     let groups = Vec::from_iter(groups.iter().map(timed).filter(|files| !files.is_empty()));
     let group_of = BTreeMap::from_iter(
         groups.iter().enumerate().flat_map(|(at, files)| files.iter().map(move |file| (&file.path, at))),
     );
-    let runs = Vec::from_iter(groups.iter().map(|files| Run::of(files, tolerance_us as u64)));
+    let runs = Vec::from_iter(groups.iter().map(|files| Run::of(files, tolerance_us.unsigned_abs())));
     let serial = Serial::of(group_of.keys().map(|path| path.as_path()));
     for files in split_by(in_order(groups.concat()), |file| serial.rest(&file.path)) {
         let members = BTreeSet::from_iter(files.iter().map(|file| group_of[&file.path]));
@@ -81,20 +82,22 @@ pub fn refuse_split_rotation(groups: &[Files], tolerance_us: i64) -> anyhow::Res
 struct Run {
     first: Arc<Input>,
     /// Widened by what clocks may differ.
-    span_us: RangeInclusive<u64>,
-    middle_us: u64,
+    span_us: RangeInclusive<CaptureTime>,
+    middle_us: CaptureTime,
 }
 
 impl Run {
-    fn of(files: &Files, tolerance_us: u64) -> Run {
+    fn of(files: &Files, tolerance_us: Micros) -> Run {
         let orders = || files.iter().map(|file| file.contents.order);
         let frames: u128 = orders().map(|order| u128::from(order.frames)).sum();
-        let sum_us: u128 = orders().map(|order| u128::from(order.frames) * u128::from(order.middle_us)).sum();
+        let sum_us: u128 =
+            orders().map(|order| u128::from(order.frames) * u128::from(order.middle_us.as_micros())).sum();
         let (first_us, last_us) = (files[0].head.first_us, orders().map(|order| order.last_us).max());
         Run {
             first: files[0].clone(),
-            span_us: first_us.unwrap_or(0).saturating_sub(tolerance_us)..=last_us.unwrap_or(0) + tolerance_us,
-            middle_us: (sum_us / frames.max(1)) as u64,
+            span_us: first_us.unwrap_or(CaptureTime::ZERO).saturating_sub(tolerance_us)
+                ..=last_us.unwrap_or(CaptureTime::ZERO) + tolerance_us,
+            middle_us: CaptureTime::from_micros((sum_us / frames.max(1)) as u64),
         }
     }
 
@@ -104,7 +107,7 @@ impl Run {
 
     /// Whether they run together once a clock is corrected. Dated files that adjoin prove nothing, since what a later
     /// one resends also looks like the same traffic.
-    fn is_on_another_clock(&self, other: &Run, is_dated: bool, tolerance_us: i64) -> bool {
+    fn is_on_another_clock(&self, other: &Run, is_dated: bool, tolerance_us: SignedMicros) -> bool {
         let mut pair = [&self.first, &other.first];
         pair.sort_by_key(|file| file.head.first_us);
         !(is_dated && adjoins(pair[0], pair[1]))
@@ -114,6 +117,7 @@ impl Run {
 
 /// Whether a file follows after a silence that is shorter than the one before it lasts.
 fn adjoins(earlier: &Input, later: &Input) -> bool {
-    let halfway_us = earlier.head.first_us.zip(later.head.first_us).map(|(a, b)| a.midpoint(b));
+    let halfway_us =
+        earlier.head.first_us.zip(later.head.first_us).map(|(a, b)| a.min(b) + a.abs_diff(b) / 2);
     follows_in_time(earlier, later) && halfway_us.is_some_and(|us| earlier.end_by(us).is_none())
 }

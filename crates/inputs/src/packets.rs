@@ -2,6 +2,7 @@
 //! as the parsing took.
 
 use crosstap_packet::{Frame, Parsed, Parser, parse_plain};
+use crosstap_timing::CaptureTime;
 use fearless_simd::{Level, dispatch};
 
 const GROUP_PACKETS: usize = 32;
@@ -9,7 +10,7 @@ const GROUP_PACKETS: usize = 32;
 #[derive(Default)]
 pub struct Packets {
     parser: Parser,
-    group: Box<([Parsed; GROUP_PACKETS], [u64; GROUP_PACKETS])>,
+    group: Box<([Parsed; GROUP_PACKETS], [CaptureTime; GROUP_PACKETS])>,
 }
 
 impl Packets {
@@ -18,7 +19,7 @@ impl Packets {
     pub fn parse<'f>(
         &mut self,
         frames: impl Iterator<Item = Frame<'f>>,
-        mut each: impl FnMut(&Parsed, u64),
+        mut each: impl FnMut(&Parsed, CaptureTime),
     ) -> u64 {
         let (Packets { parser, group }, mut all) = (self, 0);
         let (packets, times_us) = &mut **group;

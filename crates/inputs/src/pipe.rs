@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use crosstap_capture::{CaptureError, CaptureFile, Fault, STDIN};
+use crosstap_timing::CaptureTime;
 
 use crate::parts::Parts;
 
@@ -59,7 +60,7 @@ impl Pipe {
     }
 
     /// Waits for the first frame, and returns its timestamp. Refuses what is no capture, since that may never end.
-    pub fn wait_for_frame(&mut self) -> Result<Option<u64>, CaptureError> {
+    pub fn wait_for_frame(&mut self) -> Result<Option<CaptureTime>, CaptureError> {
         loop {
             let capture = CaptureFile::from_reader(&self.name, Box::new(self.received.clone()));
             let first_us =

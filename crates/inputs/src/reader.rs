@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::anyhow;
 use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP_US, PAUSE_US};
 use crosstap_packet::Frame;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::clocks::Steps;
 use crate::input::Input;
@@ -24,7 +25,7 @@ pub enum Event<'a> {
     /// Frames with their true times. Those that are not taken from it come again.
     Burst(Burst<'a>),
     /// Frames may be missing in this time, which starts no earlier than the last frame.
-    Gap(Range<u64>),
+    Gap(Range<CaptureTime>),
     /// Something could not be read. Its gap is reported too.
     Fault(anyhow::Error),
     /// The last event.
@@ -35,9 +36,9 @@ pub enum Event<'a> {
 #[derive(Clone, Copy)]
 pub struct End {
     /// The end of its [span](CapturedTap::span).
-    pub covers_until_us: u64,
+    pub covers_until_us: CaptureTime,
     /// Where a gap begins that lasts for as long as other taps go on.
-    pub missing_from_us: Option<u64>,
+    pub missing_from_us: Option<CaptureTime>,
     /// The rest of it could not be read.
     pub is_broken: bool,
 }
@@ -64,7 +65,7 @@ impl Reader {
     pub(crate) fn new(mut tap: CapturedTap) -> Reader {
         // The gaps that the files tell of by their own timestamps.
         let (mut gaps, mut told) = (std::mem::take(&mut tap.gaps), Vec::new());
-        let first_us = tap.first_us().unwrap_or(0);
+        let first_us = tap.first_us().unwrap_or(CaptureTime::ZERO);
         for (at, file) in tap.files.iter().enumerate() {
             let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
             told.extend(
@@ -75,14 +76,14 @@ impl Reader {
                 tracing::warn!(
                     "{name}: its compression is damaged, so any frame may be wrong and its records are partial"
                 );
-                told.push(within_neighbours(0..u64::MAX, &tap, at));
+                told.push(within_neighbours(CaptureTime::ZERO..CaptureTime::MAX, &tap, at));
             }
             if file.contents.order_of(&tap.interfaces).has_two_clocks() {
                 let name = file.name();
                 tracing::warn!(
                     "{name}: its frames are stamped by two clocks in turn, so all records are partial"
                 );
-                gaps.push(0..u64::MAX);
+                gaps.push(CaptureTime::ZERO..CaptureTime::MAX);
             }
             if let frames @ 1.. = known_drops(file, &tap) {
                 let name = file.name();
@@ -102,10 +103,10 @@ impl Reader {
             tap.files.iter().find(|file| file.head.restarts && tap.interfaces == Interfaces::All);
         if let Some(file) = restarting {
             tracing::warn!("{}: {RESTARTS}; all records are partial", file.name());
-            gaps.push(0..u64::MAX);
+            gaps.push(CaptureTime::ZERO..CaptureTime::MAX);
         }
         // A gap that began at time zero would show as decades in a cluster's status.
-        gaps.iter_mut().filter(|gap| gap.start == 0).for_each(|gap| gap.start = first_us);
+        gaps.iter_mut().filter(|gap| gap.start == CaptureTime::ZERO).for_each(|gap| gap.start = first_us);
         let timed = || tap.files.iter().filter(|file| file.head.first_us.is_some());
         let paths: Vec<_> = tap.paths().collect();
         let (mut skips, follows) = (names::skips(&paths), names::follows(&paths));
@@ -202,7 +203,7 @@ impl Reader {
     fn check_restart(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         if self.capture.as_ref().is_some_and(CaptureFile::has_restarted) && !self.restart_is_known {
             self.restart_is_known = true;
-            self.clock.report(0..u64::MAX, &mut |gap| _ = each(Event::Gap(gap)));
+            self.clock.report(CaptureTime::ZERO..CaptureTime::MAX, &mut |gap| _ = each(Event::Gap(gap)));
             let name = self.tap.files[self.current].name();
             each(Event::Fault(anyhow!(
                 "{name}: {RESTARTS}; later records are partial, and earlier ones may be wrong"
@@ -221,7 +222,7 @@ impl Reader {
         };
         self.next += 1;
         let previous = Arc::clone(&self.tap.files[self.current]);
-        let reached_us = self.capture.as_ref().map_or(0, CaptureFile::reached_us);
+        let reached_us = self.capture.as_ref().map_or(CaptureTime::ZERO, CaptureFile::reached_us);
         let is_file_missing = !self.has_fault && self.is_missing_between(&previous, &file, reached_us);
         let mut next = match file.open(&self.tap.interfaces) {
             Ok(next) => next,
@@ -229,7 +230,8 @@ impl Reader {
         };
         next.expect(self.tap.sorting(self.next - 1));
         if is_file_missing {
-            let silence = seconds(file.head.first_us.unwrap_or(0).saturating_sub(reached_us));
+            let silence =
+                seconds(file.head.first_us.unwrap_or(CaptureTime::ZERO).saturating_since(reached_us));
             let (name, previous) = (file.name(), previous.name());
             self.warn(format!(
                 "{silence} are missing between {previous} and {name}, so records near them are partial"
@@ -250,9 +252,9 @@ impl Reader {
         self.capture.iter_mut().for_each(|capture| capture.expect_file(next_us));
     }
 
-    fn is_missing_between(&self, previous: &Input, file: &Input, reached_us: u64) -> bool {
+    fn is_missing_between(&self, previous: &Input, file: &Input, reached_us: CaptureTime) -> bool {
         let (Some(capture), Some(first_us)) = (&self.capture, file.head.first_us) else { return false };
-        let (silence_us, usual_us) = (first_us.saturating_sub(reached_us), capture.usual_silence_us());
+        let (silence_us, usual_us) = (first_us.saturating_since(reached_us), capture.usual_silence_us());
         self.skips[self.next - 1]
             || (silence_us > (usual_us / 2).min(PAUSE_US)
                 && missing_file::is_missing_between(
@@ -273,7 +275,7 @@ impl Reader {
     fn end(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         self.has_ended = true;
         let (clock, name) = (&self.clock, &self.tap.name);
-        if clock.shift_us > 0 {
+        if clock.shift_us > Micros::ZERO {
             let shift = seconds(clock.shift_us);
             tracing::warn!("tap {name}: its clock stepped back, so later times are shifted by {shift}");
         }
@@ -286,16 +288,18 @@ impl Reader {
         let missing_from_us = if is_broken { Some(clock.last_us()) } else { clock.unfinished_gap_us() };
         // What a broken capture lacks is a gap, which says more.
         let covers_until_us =
-            if self.tap.is_complete || is_broken { u64::MAX } else { self.covers_until_us() };
+            if self.tap.is_complete || is_broken { CaptureTime::MAX } else { self.covers_until_us() };
         each(Event::End(End { covers_until_us, missing_from_us, is_broken }));
     }
 
     /// Just after the last frame, or the end that its file states.
-    fn covers_until_us(&self) -> u64 {
+    fn covers_until_us(&self) -> CaptureTime {
         let last = self.tap.files.iter().rfind(|file| file.head.first_us.is_some()).or(self.tap.files.last());
         let stated_us = last.and_then(|file| file.contents.stated_end_us(&self.tap.interfaces));
-        stated_us.map_or(0, |us| us.saturating_add_signed(-self.clock.offset_us)).max(self.clock.last_us())
-            + 1
+        stated_us
+            .map_or(CaptureTime::ZERO, |us| us.saturating_add_signed(-self.clock.offset_us))
+            .max(self.clock.last_us())
+            + MICROSECOND
     }
 }
 
@@ -303,27 +307,28 @@ const RESTARTS: &str = "it goes back over time that it has covered, as captures 
     order or from different taps. Give them as separate files";
 
 /// Drops before an interface's first frame in a file reach back to its last in the `earlier` ones.
-fn span_us(dropped: &Dropped, earlier: &[Arc<Input>]) -> Range<u64> {
-    if !dropped.is_before_frame || dropped.span_us.start > 0 {
+fn span_us(dropped: &Dropped, earlier: &[Arc<Input>]) -> Range<CaptureTime> {
+    if !dropped.is_before_frame || dropped.span_us.start > CaptureTime::ZERO {
         return dropped.span_us.clone();
     }
     let own = Interfaces::Only(dropped.interface.clone());
     let last = earlier.iter().rev().map(|file| file.contents.order_of(&own)).find(|order| order.frames > 0);
     let first_us = || earlier.first()?.head.first_us;
-    last.map(|order| order.last_us).or_else(first_us).unwrap_or(0)..dropped.span_us.end
+    last.map(|order| order.last_us).or_else(first_us).unwrap_or(CaptureTime::ZERO)..dropped.span_us.end
 }
 
 /// A span of the timestamps of a tap's file, on the corrected clock. An open end reaches to the neighbouring file.
-fn within_neighbours(span_us: Range<u64>, tap: &CapturedTap, at: usize) -> Range<u64> {
+fn within_neighbours(span_us: Range<CaptureTime>, tap: &CapturedTap, at: usize) -> Range<CaptureTime> {
     let start_us = match span_us.start {
-        0 => tap.files[..at].last().and_then(|file| file.end_by(u64::MAX)),
+        CaptureTime::ZERO => tap.files[..at].last().and_then(|file| file.end_by(CaptureTime::MAX)),
         start_us => Some(start_us),
     };
     let end_us = match span_us.end {
-        u64::MAX => tap.files.get(at + 1).and_then(|file| Some(file.head.first_us? + MAX_OVERLAP_US)),
+        CaptureTime::MAX => tap.files.get(at + 1).and_then(|file| Some(file.head.first_us? + MAX_OVERLAP_US)),
         end_us => Some(end_us),
     };
-    start_us.map_or(0, |us| tap.corrected(us))..end_us.map_or(u64::MAX, |us| tap.corrected(us))
+    start_us.map_or(CaptureTime::ZERO, |us| tap.corrected(us))
+        ..end_us.map_or(CaptureTime::MAX, |us| tap.corrected(us))
 }
 
 fn known_drops(file: &Input, tap: &CapturedTap) -> u64 {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crosstap_capture::Interfaces;
 use crosstap_packet::Frame;
 use crosstap_slice::Cutter;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::early::Attempt;
 use crate::flows::{Flows, Known, Name};
@@ -20,8 +21,8 @@ pub struct Sample {
     pub sightings: Vec<Sighting>,
     pub flows: Flows,
     /// The first frame of any kind.
-    pub first_us: Option<u64>,
-    pub longest_silence_us: u64,
+    pub first_us: Option<CaptureTime>,
+    pub longest_silence_us: Micros,
     /// There are no more frames to look at, and whether that is because the tap has none.
     pub is_exhausted: bool,
     pub is_whole: bool,
@@ -30,7 +31,7 @@ pub struct Sample {
 impl Sample {
     /// Leaves out the frames that are stamped before `from_us`.
     pub fn take(
-        from_us: u64,
+        from_us: CaptureTime,
         files: &[Arc<Input>],
         interfaces: &Interfaces,
         max_frames: u64,
@@ -50,9 +51,9 @@ impl Sample {
         let CapturedTap { files, interfaces, .. } = tap;
         let own = files.iter().filter(|_| *interfaces == Interfaces::All);
         let mut sieve = Sieve::new(max_sightings, max_frames.min(own.map(|file| file.likely_frames()).sum()));
-        let sample = Sample::fill(attempt, &mut sieve, 0, files, interfaces, max_frames);
+        let sample = Sample::fill(attempt, &mut sieve, CaptureTime::ZERO, files, interfaces, max_frames);
         if sieve.was_too_coarse() {
-            Sample::take(0, files, interfaces, max_frames, max_sightings)
+            Sample::take(CaptureTime::ZERO, files, interfaces, max_frames, max_sightings)
         } else {
             sample
         }
@@ -61,13 +62,13 @@ impl Sample {
     fn fill(
         attempt: &mut Attempt<impl Cutter>,
         sieve: &mut Sieve,
-        from_us: u64,
+        from_us: CaptureTime,
         files: &[Arc<Input>],
         interfaces: &Interfaces,
         max_frames: u64,
     ) -> Sample {
         let mut sample = Sample::default();
-        let (mut frames, mut last_us) = (0, u64::MAX);
+        let (mut frames, mut last_us) = (0, CaptureTime::MAX);
         let begun =
             files.partition_point(|file| file.head.first_us.is_some_and(|first_us| first_us < from_us));
         for file in &files[begun.saturating_sub(1)..] {
@@ -90,7 +91,7 @@ impl Sample {
                 }
                 sample.first_us.get_or_insert(frame.time_us);
                 sample.longest_silence_us =
-                    sample.longest_silence_us.max(frame.time_us.saturating_sub(last_us));
+                    sample.longest_silence_us.max(frame.time_us.saturating_since(last_us));
                 frames += sample.add_all(std::iter::once(frame), attempt, timed.as_deref_mut());
                 if let Some(burst) = capture.burst() {
                     let burst =

@@ -3,6 +3,7 @@
 use std::hash::BuildHasher;
 
 use crosstap_packet::{Brief, Flags, Marks};
+use crosstap_timing::{CaptureTime, Micros};
 use foldhash::fast::RandomState;
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
@@ -11,7 +12,7 @@ use crate::flows::Name;
 
 /// Two sightings with one hash that are further apart than this are a retransmission, and not a mirror port's
 /// duplicates.
-const REPEAT_US: u64 = 50_000;
+const REPEAT_US: Micros = Micros::from_millis(50);
 /// So many packets are noted at a time.
 const CHOSEN_PACKETS: usize = 32;
 
@@ -31,7 +32,7 @@ pub enum Role {
 pub struct Sighting {
     pub hash: u64,
     pub role: Role,
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     pub ttl: u8,
     /// Nobody can tell which of its sendings another tap saw (Karn's rule, RFC 6298 section 3).
     pub is_repeated: bool,
@@ -164,7 +165,7 @@ impl Sieve {
 #[derive(Clone, Copy, Default)]
 pub struct Sighted {
     pub segment: Brief,
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     pub name: Name,
     /// Its direction has had an earlier packet.
     pub is_known: bool,

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crosstap_capture::{Compression, Interfaces, Sorting};
 use crosstap_slice::CaptureSpan;
+use crosstap_timing::{CaptureTime, SignedMicros};
 
 use crate::clocks::StepFinder;
 use crate::input::Input;
@@ -24,14 +25,14 @@ pub struct CapturedTap {
     pub(crate) files: Vec<Arc<Input>>,
     pub(crate) interfaces: Interfaces,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
-    pub clock_offset_us: i64,
+    pub clock_offset_us: SignedMicros,
     /// See [`Parser::depth`](crosstap_packet::Parser::depth).
     pub tunnel_depth: u8,
     /// What is known beforehand to be missing, on the corrected clock.
-    pub(crate) gaps: Vec<Range<u64>>,
+    pub(crate) gaps: Vec<Range<CaptureTime>>,
     /// The user states that it covers the whole run.
     pub is_complete: bool,
-    pub(crate) first_stamp_us: Option<u64>,
+    pub(crate) first_stamp_us: Option<CaptureTime>,
     pub(crate) step_finder: Option<StepFinder>,
 }
 
@@ -42,7 +43,7 @@ impl CapturedTap {
             first_stamp_us: files.first().and_then(|file| file.head.first_us),
             files,
             interfaces,
-            clock_offset_us: 0,
+            clock_offset_us: SignedMicros::ZERO,
             tunnel_depth: 0,
             gaps: Vec::new(),
             is_complete: false,
@@ -64,19 +65,23 @@ impl CapturedTap {
     }
 
     /// When its first frame came, on the corrected clock.
-    pub fn first_us(&self) -> Option<u64> {
+    pub fn first_us(&self) -> Option<CaptureTime> {
         Some(self.corrected(self.first_stamp_us?))
     }
 
     /// The time that it covers, on the corrected clock. Only its [`Reader`] can tell the end.
     pub fn span(&self) -> CaptureSpan {
-        let first_us = self.first_us().unwrap_or(u64::MAX);
+        let first_us = self.first_us().unwrap_or(CaptureTime::MAX);
         let stated_us = self.files.first().and_then(|file| file.contents.stated_start_us(&self.interfaces));
         let from_us = stated_us.map_or(first_us, |stated_us| self.corrected(stated_us).min(first_us));
-        CaptureSpan { from_us: if self.is_complete { 0 } else { from_us }, until_us: u64::MAX, first_us }
+        CaptureSpan {
+            from_us: if self.is_complete { CaptureTime::ZERO } else { from_us },
+            until_us: CaptureTime::MAX,
+            first_us,
+        }
     }
 
-    pub(crate) fn corrected(&self, time_us: u64) -> u64 {
+    pub(crate) fn corrected(&self, time_us: CaptureTime) -> CaptureTime {
         time_us.saturating_add_signed(-self.clock_offset_us)
     }
 
@@ -134,7 +139,7 @@ impl CapturedTap {
         }
         // Settings that change no frame are left out, so that the hash does not depend on which other taps
         // are read with this one.
-        if self.interfaces != Interfaces::All || self.clock_offset_us != 0 {
+        if self.interfaces != Interfaces::All || self.clock_offset_us != SignedMicros::ZERO {
             (&self.interfaces, self.clock_offset_us).hash(hasher);
         }
         Ok(!self.files.iter().any(|file| file.is_pipe()))

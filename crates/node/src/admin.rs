@@ -16,7 +16,7 @@ use crate::listener::Services;
 use crate::{certificates, settings};
 
 const MARK_WAIT: Duration = Duration::from_secs(3);
-const RELEASE_WAIT: Duration = Duration::from_micros(crosstap_timing::PROPOSAL_US);
+const RELEASE_WAIT: Duration = crosstap_timing::PROPOSAL_US.to_duration();
 
 pub async fn serve(caller: &Identity, link: Link, services: &Services) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
@@ -156,7 +156,7 @@ mod tests {
     use crosstap_cluster::state::ClusterState;
     use crosstap_config::{Config, NodeEntry};
     use crosstap_protocol::ids::NodeId;
-    use crosstap_timing::SteadyTime;
+    use crosstap_timing::{MICROSECOND, SteadyTime};
     use futures::FutureExt;
 
     use super::*;
@@ -165,9 +165,9 @@ mod tests {
     /// A node whose logic answers questions by this state.
     fn node_with(cluster: &ClusterState) -> Handle {
         let tuning = Tuning {
-            max_lag_us: 1,
-            commit_interval_us: 1,
-            failure_timeout_us: 1,
+            max_lag_us: MICROSECOND,
+            commit_interval_us: MICROSECOND,
+            failure_timeout_us: MICROSECOND,
             workers: 1,
             memory_bytes: 1 << 30,
             usable_bytes: 1 << 30,

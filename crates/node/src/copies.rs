@@ -18,7 +18,7 @@ use crosstap_net::{Client, Link, Reader, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
-use crosstap_timing::COPY_NOTICE_US;
+use crosstap_timing::{COPY_NOTICE_US, Micros};
 use futures::future::try_join_all;
 use futures::stream::{Stream, StreamExt, try_unfold};
 use serde::{Deserialize, Serialize};
@@ -67,7 +67,7 @@ pub async fn serve(
     sink: NodeSink,
     joiner: &Mutex<Joiner>,
     is_member: impl Fn() -> bool,
-    note_arriving: impl Fn(u64),
+    note_arriving: impl Fn(Micros),
 ) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let (started, mut replies) = mpsc::channel(SERVED_AT_ONCE);
@@ -119,11 +119,11 @@ pub async fn serve(
     tokio::try_join!(read, write).map(drop)
 }
 
-async fn receive_pack(reader: &mut Reader, note_arriving: impl Fn(u64)) -> anyhow::Result<Bytes> {
+async fn receive_pack(reader: &mut Reader, note_arriving: impl Fn(Micros)) -> anyhow::Result<Bytes> {
     let began = crosstap_host::clock::steady();
     loop {
         let before_bytes = reader.partial_bytes();
-        match timeout(Duration::from_micros(COPY_NOTICE_US), reader.recv(MAX_PACK_BYTES)).await {
+        match timeout(COPY_NOTICE_US.to_duration(), reader.recv(MAX_PACK_BYTES)).await {
             Ok(frame) => return frame?.context("a pack file is missing"),
             Err(_) if reader.partial_bytes() > before_bytes => {
                 note_arriving(crosstap_host::clock::steady() - began)

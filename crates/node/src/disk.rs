@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use crosstap_cluster::node::PackId;
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::{ObjectId, ObjectKey};
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{Micros, SteadyTime};
 use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
@@ -20,7 +20,7 @@ const READS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 4;
 
 /// Threads that are all busy, and have taken no job for this long, are hung.
-const HUNG_US: u64 = 5 * SECOND;
+const HUNG_US: Micros = Micros::from_secs(5);
 
 #[derive(Clone)]
 struct Queue {

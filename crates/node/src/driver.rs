@@ -18,6 +18,7 @@ use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ObjectKey};
 use crosstap_protocol::messages::ToTap;
 use crosstap_protocol::status::Membership;
+use crosstap_timing::Micros;
 use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
@@ -32,7 +33,7 @@ use crate::reports::Reporter;
 use crate::sink::NodeSink;
 use crate::workers::Threads;
 
-const TICK: Duration = Duration::from_micros(crosstap_timing::TICK_US);
+const TICK: Duration = crosstap_timing::TICK_US.to_duration();
 
 pub struct Driver {
     pub me: NodeId,
@@ -162,11 +163,10 @@ impl Driver {
                 Output::Store { request, node, objects } => self.store(request, node, objects),
                 Output::Fetch { request, node, key, len } => self.fetch(request, node, key, len),
                 Output::Publish { request, path, bytes, allowance_us, may_be_there } => {
-                    let upload =
-                        self.sink.publish(path, bytes, Duration::from_micros(allowance_us), may_be_there);
+                    let upload = self.sink.publish(path, bytes, allowance_us.to_duration(), may_be_there);
                     self.answer(async move {
                         let held = upload.await;
-                        let held_us = held.map_or(0, |held| held.as_micros() as u64);
+                        let held_us = held.map_or(Micros::ZERO, Micros::from_duration);
                         Input::Published { request, durable: held.is_some(), held_us }
                     });
                 }
@@ -220,7 +220,7 @@ impl Driver {
                 );
             }
             SinkJob::Ask { mark, node, limit_us } => {
-                let (peer, limit) = (&self.node.cluster().member(node).spec, Duration::from_micros(limit_us));
+                let (peer, limit) = (&self.node.cluster().member(node).spec, limit_us.to_duration());
                 let answer = self.witnesses.check_mark(peer, mark, limit);
                 self.answer(
                     answer.map(move |answer| Input::Sink(SinkEvent::Answered { mark, node, answer })),

@@ -1,14 +1,12 @@
 //! How tasks and threads reach the node's logic.
 
-use std::time::Duration;
-
 use crosstap_cluster::node::{Input, LinkId, Node};
 use crosstap_protocol::messages::{Report, ToTap};
 use crosstap_protocol::status::Status;
-use crosstap_timing::{HEARTBEAT_US, SteadyTime, TICK_US};
+use crosstap_timing::{HEARTBEAT_US, MICROSECOND, Micros, SteadyTime, TICK_US};
 use tokio::sync::{mpsc, oneshot};
 
-const REPORT_WAIT_US: u64 = 4 * HEARTBEAT_US;
+const REPORT_WAIT_US: Micros = HEARTBEAT_US.times(4);
 
 pub enum Event {
     Input(Input),
@@ -55,9 +53,9 @@ impl Handle {
         &self,
         question: impl FnOnce(&Node, SteadyTime) -> T + Send + 'static,
     ) -> Option<T> {
-        let since = self.ask(Node::now).await? + 1;
+        let since = self.ask(Node::now).await? + MICROSECOND;
         for _ in 0..REPORT_WAIT_US / TICK_US {
-            tokio::time::sleep(Duration::from_micros(TICK_US)).await;
+            tokio::time::sleep(TICK_US.to_duration()).await;
             if self.ask(move |node| node.has_heard_all_since(since)).await? {
                 break;
             }

@@ -46,6 +46,7 @@ mod tests {
     use crosstap_cluster::state::{ClusterState, StoredState};
     use crosstap_protocol::admin::NodeSpec;
     use crosstap_protocol::status::Membership;
+    use crosstap_timing::MICROSECOND;
 
     use super::*;
 
@@ -56,8 +57,9 @@ mod tests {
             address: (*name).into(),
             voter: true,
         };
-        let rules = Rules { idle_timeout_us: 1, resume_window_us: 1, max_skew_us: 1 };
-        let layout = Layout { shards: 1, step_us: 1 };
+        let rules =
+            Rules { idle_timeout_us: MICROSECOND, resume_window_us: MICROSECOND, max_skew_us: MICROSECOND };
+        let layout = Layout { shards: 1, step_us: MICROSECOND };
         let mut cluster =
             ClusterState::genesis(layout, rules.into(), names.iter().map(spec).collect(), Vec::new());
         Arc::make_mut(cluster.members.last_mut().unwrap()).membership = last;

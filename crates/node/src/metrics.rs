@@ -196,16 +196,20 @@ impl Page {
         );
         self.counter("cluster_committed_bytes", "Bytes committed, one copy of each", totals.committed_bytes);
         let gauges = [
-            ("worst_delay_seconds", "The longest that a record has taken", seconds(totals.worst_delay_us)),
+            (
+                "worst_delay_seconds",
+                "The longest that a record has taken",
+                totals.worst_delay_us.as_secs_f64(),
+            ),
             (
                 "committed_seconds",
                 "Capture time that every shard has committed",
-                seconds(status.committed_us),
+                status.committed_us.since_zero().as_secs_f64(),
             ),
             (
                 "time_ahead_seconds",
                 "How far that is in the future",
-                seconds(status.time_ahead_us.unwrap_or(0)),
+                status.time_ahead_us.unwrap_or_default().as_secs_f64(),
             ),
             ("overdue_records", "Records past their deadline in the outbox", status.overdue_records as f64),
             ("outbox_files", "Files that the sink does not have yet", status.outbox_files as f64),
@@ -226,7 +230,8 @@ impl Page {
         let labels = |node: &NodeStatus| vec![("node", node.name.clone()), ("site", node.site.clone())];
         let up = members.clone().map(|node| (labels(node), node.up.into()));
         self.gauges("cluster_member_up", "Whether the cluster counts on this node", up);
-        let errors = members.map(|node| (labels(node), node.clock_error_us.unwrap_or(0) as f64 / 1e6));
+        let errors =
+            members.map(|node| (labels(node), node.clock_error_us.unwrap_or_default().as_secs_f64()));
         self.gauges(
             "cluster_member_clock_error_seconds",
             "How far a wrong clock is ahead, or else 0",
@@ -247,9 +252,9 @@ impl Page {
         let with = |tap, key, value: &str| [labels(tap), vec![(key, value.into())]].concat();
         let states = taps.iter().map(|tap| (with(tap, "state", tap.state.as_str()), 1.0));
         self.gauges("tap_state", "1 for the state that the tap is in", states);
-        let lags = taps.iter().filter_map(|tap| Some((labels(tap), seconds(tap.lag_us?))));
+        let lags = taps.iter().filter_map(|tap| Some((labels(tap), tap.lag_us?.as_secs_f64())));
         self.gauges("tap_lag_seconds", "How far the tap is behind the others", lags);
-        let gaps = taps.iter().map(|tap| (labels(tap), seconds(tap.gap_us)));
+        let gaps = taps.iter().map(|tap| (labels(tap), tap.gap_us.as_secs_f64()));
         self.counters("tap_gap_seconds", "Capture time in which any of the tap's packets are missing", gaps);
 
         let refused = taps.iter().map(|tap| (labels(tap), tap.all_refused.into()));
@@ -309,8 +314,4 @@ impl Page {
         values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
         self.0.register(name, help, family);
     }
-}
-
-fn seconds(us: u64) -> f64 {
-    us as f64 / 1e6
 }

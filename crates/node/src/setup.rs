@@ -1,22 +1,17 @@
 //! From the configuration and the machine to the numbers that the logic runs by.
 
-use std::time::Duration;
-
 use anyhow::Context;
 use crosstap_cluster::budget;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_cluster::state::ClusterState;
 use crosstap_config::{Config, NodeEntry};
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
+use crosstap_timing::Micros;
 
 use crate::NodeOptions;
 
 /// More workers than this would each have too few shards to even out.
 const DEFAULT_MAX_WORKERS: usize = 16;
-
-fn micros(duration: Duration) -> u64 {
-    duration.as_micros() as u64
-}
 
 pub fn node_spec(node: &NodeEntry) -> NodeSpec {
     NodeSpec {
@@ -28,11 +23,11 @@ pub fn node_spec(node: &NodeEntry) -> NodeSpec {
 }
 
 pub fn genesis(config: &Config) -> ClusterState {
-    let layout = Layout { shards: config.shards, step_us: micros(config.batch) };
+    let layout = Layout { shards: config.shards, step_us: Micros::from_duration(config.batch) };
     let rules = Rules {
-        idle_timeout_us: micros(config.idle_timeout),
-        resume_window_us: micros(config.resume_window),
-        max_skew_us: micros(config.max_skew),
+        idle_timeout_us: Micros::from_duration(config.idle_timeout),
+        resume_window_us: Micros::from_duration(config.resume_window),
+        max_skew_us: Micros::from_duration(config.max_skew),
     };
     let nodes = config.nodes.iter().map(node_spec);
     let taps = config.taps.iter().map(|tap| TapSpec { name: tap.name.clone(), site: tap.site.clone() });
@@ -55,9 +50,9 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
     );
     let workers = options.workers.map_or(affordable, |workers| workers.get());
     Ok(Tuning {
-        max_lag_us: micros(config.max_lag),
-        commit_interval_us: micros(config.commit_interval),
-        failure_timeout_us: micros(config.failure_timeout),
+        max_lag_us: Micros::from_duration(config.max_lag),
+        commit_interval_us: Micros::from_duration(config.commit_interval),
+        failure_timeout_us: Micros::from_duration(config.failure_timeout),
         workers,
         memory_bytes,
         usable_bytes: budget::usable_bytes(memory_bytes, config.shards, config.taps.len(), workers)?,

@@ -33,7 +33,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(10);
 /// A sink that takes a probe may still refuse records, so it counts as down for this long after it did.
 const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// The operator's command must get its answer before it gives up.
-const MOVE_TIMEOUT: Duration = Duration::from_micros(crosstap_timing::CHANGE_TIMEOUT_US / 2);
+const MOVE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT_US.divided_by(2).to_duration();
 
 #[derive(Clone)]
 pub struct NodeSink(Arc<Shared>);
@@ -232,8 +232,7 @@ impl NodeSink {
                 Err(error) => error.is_not_found().then_some(false),
             }
         };
-        let sees_mark =
-            place.mark_reads.sees(node, mark, Duration::from_micros(LONGEST_ANSWER_US), read).await?;
+        let sees_mark = place.mark_reads.sees(node, mark, LONGEST_ANSWER_US.to_duration(), read).await?;
         Some(Answer { sink: using.id, sees_mark, is_sure: using.is_shared })
     }
 

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{Micros, SteadyTime};
 use serde::{Deserialize, Serialize};
 
 const MOST_STRIPES: usize = 4;
@@ -16,7 +16,7 @@ const LEAST_STRIPE_BYTES: usize = 512 << 10;
 /// Each commit in flight has two pack files for a peer, and those of the commit before may still be on their way.
 const UNFINISHED_PER_PEER: usize = 2 * (MAX_COMMITS_IN_FLIGHT + 1);
 /// By then a stripe's fellows have been lost with their links.
-const PATIENCE_US: u64 = 120 * SECOND;
+const PATIENCE_US: Micros = Micros::from_secs(120);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stripe {

@@ -9,6 +9,7 @@ use crosstap_protocol::admin::{AdminReply, AdminRequest};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
 use crosstap_slice::Encoder;
 use crosstap_testkit::layout;
+use crosstap_timing::CaptureTime;
 
 use crate::{copies, pack};
 
@@ -19,7 +20,7 @@ fn sample_item(at: u32) -> Packet {
     let (has, number) = (|bit: u32| at >> bit & 1, at.pow(3));
     let is_syn = has(1) & (1 - has(2));
     let segment = Segment {
-        time_us: number.into(),
+        time_us: CaptureTime::from_micros(number.into()),
         seq: number,
         ack: has(3) * number,
         ts_val: has(4) * at,
@@ -52,7 +53,10 @@ fn the_version_ends_in_a_digest_of_every_message() {
     let mut digest = crc32fast::Hasher::new();
     layouts.iter().flatten().for_each(|line| digest.update(line.as_bytes()));
     for first in 0..SAMPLE_ITEMS {
-        digest.update(Encoder::default().encode(&Vec::from_iter((first..SAMPLE_ITEMS).map(sample_item)), 0));
+        digest.update(
+            Encoder::default()
+                .encode(&Vec::from_iter((first..SAMPLE_ITEMS).map(sample_item)), CaptureTime::ZERO),
+        );
     }
     let digest = format!("{:08x}", digest.finalize());
     assert!(

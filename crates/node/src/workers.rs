@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use crosstap_cluster::node::Input;
 use crosstap_cluster::worker::{Inspection, Job, NextPart, Outcome, Scan, Scratch, Task, Workers};
+use crosstap_timing::Micros;
 
 use crate::connections::Search;
 use crate::handle::Handle;
@@ -143,7 +144,7 @@ impl Shared {
         if is_large {
             self.node.input(Input::LargeStep { worker, step: None });
         }
-        let took_us = began.elapsed().as_micros() as u64;
+        let took_us = Micros::from_duration(began.elapsed());
         let mut state = self.lock();
         state.workers.finish(finished, took_us);
         state.searches.owed_to_work = state.searches.owed_to_work.saturating_sub(began.elapsed());

@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use crosstap_timing::{CaptureTime, Micros, SECOND};
+
 use crate::ip::{Addresses, Datagram, Fragment};
 use crate::layer::Rest;
 
@@ -9,7 +11,7 @@ use crate::layer::Rest;
 pub(crate) const HEAD_LEN: usize = 256;
 /// A datagram waits for its other fragments for one to two generations. Fragments travel back to
 /// back, and a long wait would let a reused IP ID join two datagrams.
-const GENERATION_US: u64 = 1_000_000;
+const GENERATION_US: Micros = SECOND;
 /// A generation also ends at this size, which keeps the table under 25 MB.
 const GENERATION_DATAGRAMS: usize = 14_000;
 
@@ -20,12 +22,12 @@ type Key = (Addresses, u8, u32);
 pub(crate) struct Fragments {
     young: HashMap<Key, Partial>,
     old: HashMap<Key, Partial>,
-    young_since_us: u64,
+    young_since_us: CaptureTime,
 }
 
 impl Fragments {
     /// Removes and returns what is known of the fragment's datagram.
-    pub fn take(&mut self, datagram: &Datagram<'_>, fragment: Fragment, time_us: u64) -> Partial {
+    pub fn take(&mut self, datagram: &Datagram<'_>, fragment: Fragment, time_us: CaptureTime) -> Partial {
         let age_us = time_us.abs_diff(self.young_since_us);
         if age_us >= GENERATION_US || self.young.len() >= GENERATION_DATAGRAMS {
             if age_us >= 2 * GENERATION_US {

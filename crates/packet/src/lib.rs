@@ -27,6 +27,8 @@ mod tunnel_ports;
 mod unread;
 mod way;
 
+use crosstap_timing::CaptureTime;
+
 pub use bits::set_bits;
 pub use depths::{DepthFinder, TcpDepths};
 pub use host::Stations;
@@ -49,7 +51,7 @@ pub use way::{Way, Wrapping};
 #[derive(Clone, Copy, Debug)]
 pub struct Frame<'a> {
     /// Capture time in microseconds since the Unix epoch.
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     /// The pcap `LINKTYPE_` number; 1 is Ethernet.
     pub link_type: u16,
     /// The frame's length on the wire, which `data` may fall short of.

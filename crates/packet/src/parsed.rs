@@ -4,6 +4,8 @@
 
 use std::hint::select_unpredictable as select;
 
+use crosstap_timing::CaptureTime;
+
 use crate::{Extra, Flags, KeyWords, Marks, Packet, Row, Segment, Side};
 
 /// All of a [`Packet`] but its time.
@@ -43,7 +45,7 @@ pub struct Brief {
 
 impl Parsed {
     #[inline(always)]
-    pub fn packet(&self, time_us: u64) -> Packet {
+    pub fn packet(&self, time_us: CaptureTime) -> Packet {
         let (key, sender) = self.flow.key();
         Packet { key: key.flow_key(), segment: Segment { time_us, sender, ..self.segment() } }
     }
@@ -57,7 +59,7 @@ impl Parsed {
     /// Its time and sender mean nothing.
     #[inline(always)]
     pub(crate) fn segment(&self) -> Segment {
-        self.row.segment(&self.extra, 0, Side::Low)
+        self.row.segment(&self.extra, CaptureTime::ZERO, Side::Low)
     }
 
     /// Takes all but the segment's time and sender. The flow must have been set.

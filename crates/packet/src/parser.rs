@@ -1,5 +1,6 @@
 //! Walks a frame's headers down to the innermost TCP header.
 
+use crosstap_timing::CaptureTime;
 use fearless_simd::{Level, Simd, dispatch};
 
 use crate::fragments::{Fragments, HEAD_LEN};
@@ -85,7 +86,7 @@ impl Parser {
         link: u16,
         data: &[u8],
         wire_len: u32,
-        time_us: u64,
+        time_us: CaptureTime,
         out: &mut Parsed,
     ) -> Outcome {
         let Parser { depth, fragments, trailer, way } = self;
@@ -112,7 +113,7 @@ struct Walk<'a> {
     depth: u8,
     /// False inside a tunnel that is not read. The walk goes on only to see whether there is TCP, and changes nothing.
     is_read: bool,
-    time_us: u64,
+    time_us: CaptureTime,
     headers: u32,
     out: &'a mut Parsed,
 }

@@ -1,5 +1,7 @@
 //! A segment in 32 bytes, as a tap logs it and the slice codec takes it.
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use crate::{Flags, Marks, Segment, Side};
 
 /// The fields that every segment has. They are plain words, so that a row is one vector and sixteen rows transpose
@@ -113,10 +115,10 @@ impl Row {
 
     /// `extra` is the row's own, or else [`Extra::NONE`].
     #[inline(always)]
-    pub fn segment(&self, extra: &Extra, step_start_us: u64, sender: Side) -> Segment {
+    pub fn segment(&self, extra: &Extra, step_start_us: CaptureTime, sender: Side) -> Segment {
         let [seq, ack, ts_val, ts_ecr, sizes, control, clock, _] = self.0;
         Segment {
-            time_us: step_start_us.wrapping_add(self.time().into()),
+            time_us: step_start_us.wrapping_add(Micros::from_narrow(self.time())),
             seq,
             ack,
             ts_val,

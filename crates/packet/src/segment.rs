@@ -1,5 +1,7 @@
 //! What the analysis needs to know about one packet.
 
+use crosstap_timing::CaptureTime;
+
 use crate::{FlowKey, Side};
 
 /// A tap's index in the cluster's list of taps. Taps declared together are numbered in name order.
@@ -18,7 +20,7 @@ pub struct Packet {
 #[repr(C)]
 pub struct Segment {
     /// Capture time in microseconds since the Unix epoch. It never decreases within one tap.
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     pub seq: u32,
     pub ack: u32,
     pub ts_val: u32,

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
 
 use crate::certificates::CertificateStatus;
@@ -78,7 +79,7 @@ pub enum Admin {
     /// As `RetireTapsAt`, for one tap. Only logs of earlier releases hold it.
     RetireTapAt {
         name: String,
-        at_us: u64,
+        at_us: CaptureTime,
     },
     /// As `RetireNode`, although a node that is down may hold last copies. They can then be abandoned.
     RetireLostNode(String),
@@ -94,7 +95,7 @@ pub enum Admin {
     /// What the leader makes of either: the taps count as missing up to the capture time of the order.
     RetireTapsAt {
         names: Vec<String>,
-        at_us: u64,
+        at_us: CaptureTime,
     },
 }
 
@@ -112,8 +113,8 @@ impl Admin {
 /// New values for some of the settings that can change on a running cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettingsChange {
-    pub idle_timeout_us: Option<u64>,
-    pub resume_window_us: Option<u64>,
+    pub idle_timeout_us: Option<Micros>,
+    pub resume_window_us: Option<Micros>,
     pub max_lag: Option<MaxLag>,
 }
 
@@ -121,7 +122,7 @@ pub struct SettingsChange {
 pub enum MaxLag {
     /// Each node goes by its own configuration file.
     FromFile,
-    Micros(u64),
+    Micros(Micros),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

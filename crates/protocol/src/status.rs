@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::certificates::CertificateStatus;
 use crate::ids::{ObjectId, ShardId};
 use crate::messages::{Load, LongStep, SpoolState, TapCounters, Usage};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros};
 
 /// The cluster as one node sees it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,9 +21,9 @@ pub struct Status {
     pub shards: u16,
     pub settings: SettingsStatus,
     /// All capture time before this is committed by every shard.
-    pub committed_us: u64,
+    pub committed_us: CaptureTime,
     /// How far the cluster has committed into the future, by the clocks of its nodes and taps.
-    pub time_ahead_us: Option<u64>,
+    pub time_ahead_us: Option<Micros>,
     /// Its late records and worst delay include the overdue ones.
     pub totals: Totals,
     /// Records that are past their deadline, and still in the outbox.
@@ -41,7 +41,7 @@ pub struct Status {
     /// So many of the highest shards are paused for overload.
     pub paused_shards: u16,
     /// The capture time from which some have been, if any are.
-    pub paused_since_us: Option<u64>,
+    pub paused_since_us: Option<CaptureTime>,
     pub nodes: Vec<NodeStatus>,
     pub taps: Vec<TapStatus>,
     /// How many shards their owners cannot load, although a running node may have their state.
@@ -62,11 +62,11 @@ pub struct Status {
 /// The latest values of the settings that `admin set` changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettingsStatus {
-    pub idle_timeout_us: u64,
-    pub resume_window_us: u64,
+    pub idle_timeout_us: Micros,
+    pub resume_window_us: Micros,
     /// The capture time from which those two hold. Zero if they always have.
-    pub from_us: u64,
-    pub max_lag_us: u64,
+    pub from_us: CaptureTime,
+    pub max_lag_us: Micros,
     /// Whether `max_lag_us` is from the configuration file of the node that answered.
     pub max_lag_from_file: bool,
 }
@@ -89,13 +89,19 @@ impl Status {
         let counts = nonzero([
             (self.stopped_shards.len() as u64, "shards stopped by a panic or a hang"),
             (self.paused_shards.into(), "shards paused for overload"),
-            (self.time_ahead_us.unwrap_or(0) / SECOND, "seconds by which the cluster's time is ahead"),
+            (
+                self.time_ahead_us.unwrap_or(Micros::ZERO) / SECOND,
+                "seconds by which the cluster's time is ahead",
+            ),
             (self.overdue_records, "records overdue in the outbox"),
             (self.count_taps(|tap| tap.state == TapState::Missing), "taps missing"),
             (taps_losing_packets as u64, "taps whose packets are refused or dropped"),
             (taps_with_new_gaps as u64, "live taps with new gaps"),
-            (commits_trail_us.unwrap_or(0) / SECOND, "seconds by which commits trail"),
-            (outbox_wait_us.unwrap_or(0) / SECOND, "seconds for which a file has waited for the sink"),
+            (commits_trail_us.unwrap_or(Micros::ZERO) / SECOND, "seconds by which commits trail"),
+            (
+                outbox_wait_us.unwrap_or(Micros::ZERO) / SECOND,
+                "seconds for which a file has waited for the sink",
+            ),
             (self.unreadable_files.len() as u64, "unpublished files that cannot be read"),
             (self.count_taps(|tap| tap.all_refused), "taps with all packets refused"),
             (
@@ -158,9 +164,9 @@ pub struct Outcomes {
     pub taps_with_new_gaps: usize,
     pub is_evicting: bool,
     /// How far commits are behind, if that is too far.
-    pub commits_trail_us: Option<u64>,
+    pub commits_trail_us: Option<Micros>,
     /// How long the oldest file has been in the outbox, if that is too long.
-    pub outbox_wait_us: Option<u64>,
+    pub outbox_wait_us: Option<Micros>,
 }
 
 /// A shard that refuses all packets, because its analysis panicked.
@@ -169,7 +175,7 @@ pub struct StoppedShard {
     pub shard: ShardId,
     #[serde(rename = "epoch")]
     pub assigned_version: u64,
-    pub since_us: u64,
+    pub since_us: CaptureTime,
     pub reason: String,
     /// Whether its open connections are held back too.
     pub frozen: bool,
@@ -194,7 +200,7 @@ pub struct NodeStatus {
     /// How much it is rated to carry, beside a typical node.
     pub capacity_percent: u8,
     /// How far its clock is ahead of most others, if that is beyond `max-skew` either way. Known like `load`.
-    pub clock_error_us: Option<i64>,
+    pub clock_error_us: Option<SignedMicros>,
     /// Known like `load`.
     pub long_step: Option<LongStep>,
     /// Whether it may be given shards. It is admitted once every live tap has reached it.
@@ -210,13 +216,13 @@ pub struct TapStatus {
     pub state: TapState,
     /// The id of its current or latest feed.
     pub feed: Option<u64>,
-    pub watermark_us: Option<u64>,
+    pub watermark_us: Option<CaptureTime>,
     /// How far its watermark is behind that of the other running taps.
-    pub lag_us: Option<u64>,
+    pub lag_us: Option<Micros>,
     /// The cluster has gone on without the tap up to here.
-    pub waived_us: Option<u64>,
+    pub waived_us: Option<CaptureTime>,
     /// The capture time in which any shard lacks some of its packets.
-    pub gap_us: u64,
+    pub gap_us: Micros,
     /// As of the agent's last heartbeat. They start from zero with each agent.
     pub books: Option<TapCounters>,
     pub spool: Option<SpoolState>,
@@ -284,7 +290,7 @@ pub struct Totals {
     /// Records of live taps that reached the sink after their deadline.
     pub late_records: u64,
     /// The longest that a record of live taps took from its last packet to the sink.
-    pub worst_delay_us: u64,
+    pub worst_delay_us: Micros,
     /// Deltas and files, one copy of each.
     pub committed_bytes: u64,
 }

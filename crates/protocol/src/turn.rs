@@ -2,6 +2,7 @@
 //!
 //! A tap asks for a turn for each large step. Small ones go in its *standing* turn, which the node renews unasked.
 
+use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
 use crate::ids::ShardId;
@@ -15,7 +16,7 @@ pub(crate) const QUIET_PART_BYTES: u64 = 1;
 pub const MESSAGES_PER_TURN: u32 = 48;
 
 /// The start of a step, and a shard. Taps send their slices in this order, and nodes analyse them in it.
-pub type Place = (u64, ShardId);
+pub type Place = (CaptureTime, ShardId);
 
 /// A tap's request for a turn. It replaces any earlier one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

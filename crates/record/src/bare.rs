@@ -5,6 +5,7 @@
 use std::net::IpAddr;
 
 use crosstap_packet::{FlowKey, Side, TapId};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::{Booking, Direction, Ending, Handshake, PartialReasons, PartialScope, Path, Record, Taps};
 
@@ -16,7 +17,7 @@ pub struct Bare {
     pub client: Side,
     /// The server's counts only if the handshake is half open.
     pub isns: [u32; 2],
-    pub first_seen_us: u64,
+    pub first_seen_us: CaptureTime,
     /// From the first packet to the last.
     pub span_us: u32,
     /// With `rtt_taps`, it counts only if the shape is timed.
@@ -89,8 +90,8 @@ impl Bare {
     }
 
     #[inline(always)]
-    pub fn last_seen_us(&self) -> u64 {
-        self.first_seen_us + u64::from(self.span_us)
+    pub fn last_seen_us(&self) -> CaptureTime {
+        self.first_seen_us + Micros::from_micros(self.span_us.into())
     }
 
     /// The same as [`Record::partial_scope_under`].

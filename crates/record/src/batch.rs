@@ -1,6 +1,7 @@
 //! How records and bookings leave a tracker.
 
 use crosstap_packet::TapId;
+use crosstap_timing::CaptureTime;
 
 use crate::{Bare, Booking, Ending, LinkBooking, PartialReasons, Record, Taps};
 
@@ -22,7 +23,7 @@ pub struct RecordBatch {
 /// When and how a record closed. That is all that counters need.
 #[derive(Clone, Copy)]
 pub struct Closing {
-    pub last_seen_us: u64,
+    pub last_seen_us: CaptureTime,
     pub ending: Ending,
     pub partial_reasons: PartialReasons,
 }

@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use crosstap_packet::TapId;
+use crosstap_timing::CaptureTime;
 
 use crate::{Direction, Handshake, PartialScope, Path, Record};
 
@@ -10,7 +11,7 @@ use crate::{Direction, Handshake, PartialScope, Path, Record};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Booking<'a> {
     /// A time in the minute.
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     pub client: SocketAddr,
     pub server: SocketAddr,
     /// Client to server, then server to client, as in `traffic`.

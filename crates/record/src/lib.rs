@@ -9,6 +9,7 @@ mod passage;
 use std::net::SocketAddr;
 
 use crosstap_packet::TapId;
+use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -28,8 +29,8 @@ pub struct Record {
     pub server: SocketAddr,
     pub roles_guessed: bool,
     pub client_isn: Option<u32>,
-    pub first_seen_us: u64,
-    pub last_seen_us: u64,
+    pub first_seen_us: CaptureTime,
+    pub last_seen_us: CaptureTime,
     pub handshake: Handshake,
     pub ending: Ending,
     pub path: Path,
@@ -51,7 +52,7 @@ pub struct Record {
     pub c2s: Direction,
     pub s2c: Direction,
     /// In a later piece of a connection, the `first_seen_us` of its first piece.
-    pub resumed_from_us: Option<u64>,
+    pub resumed_from_us: Option<CaptureTime>,
 }
 
 impl Record {

@@ -1,6 +1,7 @@
 //! What a direction met on a link: the way between two taps that one of its packets was seen to cross.
 
 use crosstap_packet::TapId;
+use crosstap_timing::CaptureTime;
 use smallvec::SmallVec;
 
 use crate::{PartialScope, Record, RttTerms};
@@ -44,7 +45,7 @@ pub struct Passage {
     pub lossy_directions: i8,
     /// If the direction was stopped here at the last booking: when it was last seen to be. What it has
     /// retransmitted since it got through again was lost by then.
-    pub stalled_us: Option<u64>,
+    pub stalled_us: Option<CaptureTime>,
     /// One packet's time from tap to tap, each by its own clock.
     pub delay_us: Option<i32>,
     pub fate: Fate,
@@ -59,9 +60,9 @@ pub enum Fate {
     #[default]
     Unknown,
     /// They reached the downstream tap.
-    Crossed { until_us: u64 },
+    Crossed { until_us: CaptureTime },
     /// They reached neither the downstream tap nor the receiver, however often they were retransmitted.
-    Stopped { since_us: u64 },
+    Stopped { since_us: CaptureTime },
     /// They went on, and the downstream tap did not show them.
     Bypassed,
 }
@@ -87,7 +88,7 @@ impl Passage {
     }
 
     /// When its losses were sent, if that was before this period.
-    pub fn lost_earlier_us(&self) -> Option<u64> {
+    pub fn lost_earlier_us(&self) -> Option<CaptureTime> {
         self.stalled_us.filter(|_| !self.is_stopped() && self.lost > 0)
     }
 }

@@ -11,14 +11,14 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use clap::ValueEnum;
-use crosstap_export::layout::{DAY_MINUTES, MINUTE_US, RECORDS, SUMMARIES, minute_folder, minute_of};
+use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, minute_of, minute_start};
 use crosstap_export::summary::{Summary, Wanted, commit_file};
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
 use crosstap_report::{By, Kind, Query, TimeRange, report};
 use crosstap_sink::{Sink, digest_all, roll_up};
 use crosstap_testkit::{PushWhole, RecordMaker, S3Server, cpu_seconds};
-use crosstap_timing::BOOKING_PERIOD_US;
+use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, MICROSECOND, MINUTE};
 
 const NODES: usize = 21;
 const TAPS: u16 = 140;
@@ -55,7 +55,7 @@ async fn main() {
     let questions = Kind::value_variants().iter().map(|&kind| (kind, None)).chain(others);
     for (kind, by) in questions.chain([(Kind::Handshakes, Some(By::Prefix))]) {
         for (range, from) in [("hour", end - 60), ("week", start)] {
-            let time = TimeRange { from_us: Some(from * MINUTE_US), to_us: Some(end * MINUTE_US) };
+            let time = TimeRange { from_us: Some(minute_start(from)), to_us: Some(minute_start(end)) };
             for _ in 0..3 {
                 timed(&format!("{range} {kind:?} {by:?}"), async || {
                     let table = report(&sink, kind, &Query { by, time, ..Query::default() }).await.unwrap();
@@ -73,7 +73,7 @@ fn minute_sums() -> Vec<u8> {
     let mut sums = Summary::default();
     for node in 0..NODES {
         let mut maker = RecordMaker::new(node as u64, TAPS);
-        maker.spacing_us = 1;
+        maker.spacing_us = MICROSECOND;
         let mut exporter =
             Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
         cross_busy_links(&mut exporter, maker.time_us, &maker.next().unwrap());
@@ -83,9 +83,9 @@ fn minute_sums() -> Vec<u8> {
     sums.encode(&[])
 }
 
-fn cross_busy_links(exporter: &mut Exporter, start_us: u64, model: &Record) {
-    for first_seen_us in (start_us..start_us + MINUTE_US).step_by(BOOKING_PERIOD_US as usize) {
-        let until_us = first_seen_us + BOOKING_PERIOD_US - 1;
+fn cross_busy_links(exporter: &mut Exporter, start_us: CaptureTime, model: &Record) {
+    for first_seen_us in (0..MINUTE / BOOKING_PERIOD_US).map(|period| start_us + period * BOOKING_PERIOD_US) {
+        let until_us = first_seen_us + BOOKING_PERIOD_US - MICROSECOND;
         let record = &Record { first_seen_us, last_seen_us: until_us, ..model.clone() };
         for up in 0..TAPS {
             let passage = |step| Passage {
@@ -101,12 +101,18 @@ fn cross_busy_links(exporter: &mut Exporter, start_us: u64, model: &Record) {
 
 /// The first of the `commits` has all the sums.
 async fn write_minute(sink: &Sink, minute: u64, sums: &[u8], commits: usize) {
-    let health = |(tap, site)| TapHealth { tap, site, lag_us: Some(minute % 1000), ..TapHealth::default() };
+    let health = |(tap, site)| TapHealth {
+        tap,
+        site,
+        lag_us: Some(minute % 1000 * MICROSECOND),
+        ..TapHealth::default()
+    };
     let taps = Vec::from_iter(RecordMaker::new(0, TAPS).tap_names_and_sites().into_iter().map(health));
-    let times_us =
-        (minute * MINUTE_US + 1..(minute + 1) * MINUTE_US).step_by(TapHealth::INTERVAL_US as usize);
-    let mut files =
-        Vec::from_iter(times_us.map(|time_us| health_file(&format!("n0-{time_us}"), time_us, &taps)));
+    let times_us = (0..MINUTE / TapHealth::INTERVAL_US)
+        .map(|sample| minute_start(minute) + sample * TapHealth::INTERVAL_US + MICROSECOND);
+    let mut files = Vec::from_iter(
+        times_us.map(|time_us| health_file(&format!("n0-{}", time_us.as_micros()), time_us, &taps)),
+    );
     for number in 0..commits {
         let name = format!("n{}-f6ae-1-{minute}{:02}", number % NODES, number / NODES);
         let own = if number == 0 { sums.to_vec() } else { Summary::default().encode(&[]) };

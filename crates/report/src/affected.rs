@@ -5,11 +5,12 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::pin::pin;
 
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::minute_start;
 use crosstap_export::summary::PREFIX_BITS;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::{Ending, Record};
 use crosstap_sink::{Order, Sink};
+use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 use ipnet::IpNet;
 
@@ -42,14 +43,17 @@ struct Losses {
     lost: u64,
     /// Of the directions that lost them.
     packets: u64,
-    last_seen_us: u64,
+    last_seen_us: CaptureTime,
 }
 
 impl Query {
     /// The connections that it ranks, if it asks who lost segments on a link.
     pub fn ranked_connections(&self) -> Option<RecordFilter> {
         let minutes = self.time.minutes();
-        let (from_us, to_us) = (Some(minutes.start * MINUTE_US), minutes.end.checked_mul(MINUTE_US));
+        let (from_us, to_us) = (
+            Some(minute_start(minutes.start)),
+            Some(minute_start(minutes.end)).filter(|&end| end < CaptureTime::MAX),
+        );
         self.ranks_addresses().then(|| RecordFilter {
             link: self.link.clone(),
             time: TimeRange { from_us, to_us },
@@ -134,7 +138,7 @@ impl Ranking<'_> {
                 count(row.lost),
                 count(row.packets),
                 count(row.records),
-                Value::Time(row.last_seen_us as i64),
+                Value::Time(row.last_seen_us),
                 if open.pieces.is_some() { count(row.open) } else { Value::Null },
             ]
         };

@@ -7,28 +7,30 @@
 use std::collections::HashMap;
 
 use crosstap_export::summary::{NameId, Scope, Summary};
+use crosstap_timing::SignedMicros;
 
 pub struct Offset {
     /// How far the tap's clock is ahead of its peers': the median over them.
-    pub ahead_us: i64,
+    pub ahead_us: SignedMicros,
     /// The median, over its peers, of how far the bounds lie from their middle.
-    pub error_us: Option<i64>,
+    pub error_us: Option<SignedMicros>,
 }
 
 /// Only taps that share asymmetric connections with another have an offset, or else all if a clock was
 /// corrected. The offsets are those of the captures' own clocks, before any correction.
 pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
     let (links, corrections_us) = (&summary.tables.links, &summary.clock_corrections_us);
-    let correction_us = |tap: NameId| corrections_us.get(&tap).copied().unwrap_or(0);
+    let correction_us = |tap: NameId| corrections_us.get(&tap).copied().unwrap_or_default();
     let corrected_us = |tap, peer| correction_us(tap).saturating_sub(correction_us(peer));
-    let mut estimates = HashMap::<NameId, (Vec<i64>, Vec<i64>)>::new();
+    let widen = |delay_us: i32| SignedMicros::from_micros(delay_us.into());
+    let mut estimates = HashMap::<NameId, (Vec<SignedMicros>, Vec<SignedMicros>)>::new();
     for &((peer, tap), ref link) in links.rows() {
         let back_us = links.get((tap, peer)).and_then(|back| back.least_delay_us);
-        if let Some((forth_us, back_us)) = link.least_delay_us.map(i64::from).zip(back_us.map(i64::from)) {
+        if let Some((forth_us, back_us)) = link.least_delay_us.map(widen).zip(back_us.map(widen)) {
             let (middles, errors) = estimates.entry(tap).or_default();
             middles.push(corrected_us(tap, peer).saturating_add((forth_us - back_us) / 2));
             // The bounds cross if a clock moved within the range.
-            errors.push((forth_us + back_us).abs() / 2);
+            errors.push((forth_us + back_us).unsigned_abs().signed() / 2);
         }
     }
     let offset = |(middles, errors)| Offset { ahead_us: median(middles), error_us: Some(median(errors)) };
@@ -45,7 +47,8 @@ pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
     offsets
 }
 
-fn median(mut values: Vec<i64>) -> i64 {
+fn median(mut values: Vec<SignedMicros>) -> SignedMicros {
     values.sort_unstable();
-    values[(values.len() - 1) / 2].midpoint(values[values.len() / 2])
+    let [low, high] = [(values.len() - 1) / 2, values.len() / 2].map(|at| values[at].as_micros());
+    SignedMicros::from_micros(low.midpoint(high))
 }

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_export::layout::{MINUTE_US, minutes_text};
+use crosstap_export::layout::minutes_text;
 use crosstap_sink::{Expired, Source};
+use crosstap_timing::{MICROSECOND, MINUTE, Micros};
 
 use crate::text::Value;
 use crate::time::now_us;
@@ -36,24 +37,25 @@ const COMPARED: [(&str, &str); 16] = with_earlier!(
 /// The same question about an earlier period.
 pub struct Earlier {
     pub query: Query,
-    shift_us: u64,
+    shift_us: Micros,
 }
 
 impl Earlier {
     /// `None` unless `query` asks for a comparison.
     pub fn of(query: &Query, by: By) -> Result<Option<Earlier>, ReportError> {
         let Some(shift) = query.compare else { return Ok(None) };
-        let shift_us = u64::try_from(shift.as_micros()).unwrap_or(u64::MAX);
+        let shift_us = Micros::from_duration(shift);
         let from_us = query.time.from_us.ok_or(ReportError::Question("a comparison needs --from"))?;
         let from_us = from_us
             .checked_sub(shift_us)
             .ok_or(ReportError::Question("the earlier period would begin before 1970"))?;
-        if shift_us == 0 || !shift_us.is_multiple_of(by.unit().map_or(1, |unit| unit.minutes) * MINUTE_US) {
+        if shift_us.is_zero() || !(shift_us % (by.unit().map_or(1, |unit| unit.minutes) * MINUTE)).is_zero() {
             return Err(ReportError::Question(
                 "--compare must be whole minutes, or whole hours, days or weeks if the rows are",
             ));
         }
-        let to_us = query.time.to_us.unwrap_or_else(now_us).saturating_sub(shift_us).max(from_us + 1);
+        let to_us =
+            query.time.to_us.unwrap_or_else(now_us).saturating_sub(shift_us).max(from_us + MICROSECOND);
         let time = TimeRange { from_us: Some(from_us), to_us: Some(to_us) };
         Ok(Some(Earlier { query: Query { time, limit: None, ..query.clone() }, shift_us }))
     }
@@ -66,7 +68,7 @@ impl Earlier {
             COMPARED.into_iter().filter_map(|(column, name)| Some((position(column)?, name))).unzip();
         for row in &mut earlier.rows {
             if let [Value::Time(start_us)] = &mut row[..keys] {
-                *start_us += self.shift_us.cast_signed();
+                *start_us += self.shift_us;
             }
         }
         let key = |row: &[Value]| Vec::from_iter(row[..keys].iter().map(Value::for_table));

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{LinkStats, Merge, Stops, Summary};
-use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_COMMIT_INTERVAL_US, SECOND};
+use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, DEFAULT_COMMIT_INTERVAL_US, MINUTE, Micros, SECOND};
 
 use crate::Query;
 use crate::text::Value;
@@ -20,9 +20,9 @@ pub const LOOK_BACK_MINUTES: u64 = 15;
 /// Packets that were stopped in this many seconds, with none crossing in between, make a link dead.
 const DEAD_SECONDS: u32 = 4;
 /// Connections stop together if they do so within this time.
-const TOGETHER_US: u64 = 10 * SECOND;
+const TOGETHER_US: Micros = Micros::from_secs(10);
 /// For so long after a booking period, some nodes' part of it may be in the sink and others' not.
-const SETTLING_US: u64 = 2 * DEFAULT_COMMIT_INTERVAL_US + SECOND;
+const SETTLING_US: Micros = DEFAULT_COMMIT_INTERVAL_US.times(2).plus(SECOND);
 /// A lossy mirror makes a few directions seem to have bypassed a dead link. After a route change, a few
 /// stall because their receiver has gone. Only so clear a majority tells the two apart.
 const STOPPED_PER_BYPASSED: u64 = 8;
@@ -30,9 +30,9 @@ const STOPPED_PER_BYPASSED: u64 = 8;
 /// A time in which a link dropped everything.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DeadLink {
-    pub since_us: u64,
+    pub since_us: CaptureTime,
     /// `None` if nothing has been seen to get through since.
-    pub until_us: Option<u64>,
+    pub until_us: Option<CaptureTime>,
     pub up: String,
     pub down: String,
 }
@@ -43,7 +43,7 @@ impl DeadLink {
     }
 
     pub fn note(&self) -> String {
-        let time = |time_us: u64| Value::Time(time_us as i64).for_table();
+        let time = |time_us: CaptureTime| Value::Time(time_us).for_table();
         let (name, since) = (self.name(), time(self.since_us));
         match self.until_us {
             Some(until_us) => format!("Link {name} was dead from {since} to {}.", time(until_us)),
@@ -55,11 +55,11 @@ impl DeadLink {
         format!(
             "Link {} may have died by {}. The summaries that would tell are missing, damaged or too far before the range.",
             self.name(),
-            Value::Time(self.since_us as i64).for_table()
+            Value::Time(self.since_us).for_table()
         )
     }
 
-    pub fn overlaps(&self, from_us: u64, to_us: u64) -> bool {
+    pub fn overlaps(&self, from_us: CaptureTime, to_us: CaptureTime) -> bool {
         self.since_us < to_us && self.until_us.is_none_or(|until_us| until_us > from_us)
     }
 }
@@ -68,7 +68,7 @@ impl DeadLink {
 #[derive(Default)]
 pub struct DeadLinkFinder {
     /// The present, whose summaries are still coming in.
-    unsettled_us: Range<u64>,
+    unsettled_us: Range<CaptureTime>,
     links: BTreeMap<(String, String), Watch>,
     sites: BTreeMap<String, String>,
     /// The minutes that lack a file.
@@ -76,12 +76,9 @@ pub struct DeadLinkFinder {
 }
 
 impl DeadLinkFinder {
-    pub fn at(now_us: u64) -> DeadLinkFinder {
+    pub fn at(now_us: CaptureTime) -> DeadLinkFinder {
         let settled_us = now_us.saturating_sub(SETTLING_US);
-        DeadLinkFinder {
-            unsettled_us: settled_us - settled_us % BOOKING_PERIOD_US..now_us,
-            ..Default::default()
-        }
+        DeadLinkFinder { unsettled_us: settled_us.floor(BOOKING_PERIOD_US)..now_us, ..Default::default() }
     }
 
     /// What crossed a link in these minutes may be in a missing file, so no link is sure to have died in them.
@@ -106,7 +103,7 @@ impl DeadLinkFinder {
         self.sites.extend(summary.sites.iter().map(|(&tap, &site)| (name(tap), name(site))));
         for ((up, down), link) in summary.tables.links.rows().iter().filter(|(_, link)| link.has_fates()) {
             let watch = self.links.entry((name(*up), name(*down))).or_default();
-            for now_us in telling_seconds(link).map(|second| minute * MINUTE_US + second * SECOND) {
+            for now_us in telling_seconds(link).map(|second| minute_start(minute) + second * SECOND) {
                 watch.add_second(now_us, link, !self.unsettled_us.contains(&now_us));
             }
         }
@@ -129,7 +126,7 @@ impl DeadLinkFinder {
             let spells = watch.spells.iter().map(|spell| (spell, is_whole(spell)));
             for (&Spell { since_us, until_us, .. }, is_sure) in spells.chain(stall.iter().zip([false])) {
                 let link = DeadLink { since_us, until_us, up: up.clone(), down: down.clone() };
-                if link.overlaps(query.time.minutes().start * MINUTE_US, u64::MAX)
+                if link.overlaps(minute_start(query.time.minutes().start), CaptureTime::MAX)
                     && passes(&query.link, Some(&link.name()))
                 {
                     found[usize::from(!is_sure)].push(link);
@@ -157,15 +154,15 @@ fn telling_seconds(link: &LinkStats) -> impl Iterator<Item = u64> {
 struct Watch {
     spells: Vec<Spell>,
     /// The latest stops, with the seconds in which they began.
-    recent: VecDeque<(u64, Stops)>,
+    recent: VecDeque<(CaptureTime, Stops)>,
     /// Whether any has been seen.
     has_stops: bool,
     silence: Silence,
 }
 
 struct Spell {
-    since_us: u64,
-    until_us: Option<u64>,
+    since_us: CaptureTime,
+    until_us: Option<CaptureTime>,
     /// The minutes that showed it to have begun.
     evidence: Range<u64>,
 }
@@ -174,9 +171,9 @@ struct Spell {
 #[derive(Default)]
 struct Silence {
     /// The second in which it did.
-    start_us: u64,
+    start_us: CaptureTime,
     /// When connections to several receivers began to stop.
-    stopped_since_us: Option<u64>,
+    stopped_since_us: Option<CaptureTime>,
     /// Counted from then on.
     stopped_seconds: u32,
     stopped_directions: u64,
@@ -184,7 +181,7 @@ struct Silence {
     bypassed_directions: u64,
     /// The first second in which packets were stopped while no receivers were known to have stopped together, and the
     /// number of such seconds.
-    stalled: Option<(u64, u32)>,
+    stalled: Option<(CaptureTime, u32)>,
 }
 
 impl Watch {
@@ -193,15 +190,15 @@ impl Watch {
         let Silence { start_us, stopped_since_us, stalled, .. } = self.silence;
         let (since_us, _) =
             stalled.filter(|&(_, seconds)| seconds >= DEAD_SECONDS && stopped_since_us.is_none())?;
-        Some(Spell { since_us, until_us: None, evidence: start_us / MINUTE_US..since_us / MINUTE_US + 1 })
+        Some(Spell { since_us, until_us: None, evidence: minute_of(start_us)..minute_of(since_us) + 1 })
     }
 
-    fn add_second(&mut self, now_us: u64, link: &LinkStats, is_settled: bool) {
-        let second = now_us % MINUTE_US / SECOND;
+    fn add_second(&mut self, now_us: CaptureTime, link: &LinkStats, is_settled: bool) {
+        let second = now_us.since_zero() % MINUTE / SECOND;
         let has_crossed = link.crossed_seconds >> second & 1 == 1;
         // Two taps' clocks can put the last crossing into the second after the stops.
         let kept_us = if has_crossed { SECOND } else { TOGETHER_US };
-        self.recent.retain(|(since_us, _)| since_us + kept_us >= now_us);
+        self.recent.retain(|&(since_us, _)| since_us + kept_us >= now_us);
         if has_crossed {
             self.end_spell(now_us);
             let stopped_directions = self.recent.iter().map(|(_, stops)| u64::from(stops.directions)).sum();
@@ -219,9 +216,10 @@ impl Watch {
             silence.stopped_since_us.get_or_insert(self.recent[0].0.max(silence.start_us));
         }
 
-        let bypassed_now = u64::from(link.bypassed[(now_us % MINUTE_US / BOOKING_PERIOD_US) as usize]);
+        let bypassed_now =
+            u64::from(link.bypassed[(now_us.since_zero() % MINUTE / BOOKING_PERIOD_US) as usize]);
         let bypassed = silence.bypassed_directions + bypassed_now;
-        if (now_us + SECOND).is_multiple_of(BOOKING_PERIOD_US) {
+        if now_us + SECOND == now_us.floor(BOOKING_PERIOD_US) + BOOKING_PERIOD_US {
             silence.bypassed_directions = bypassed;
         }
         if bypassed > 0 && bypassed * STOPPED_PER_BYPASSED >= silence.stopped_directions {
@@ -234,13 +232,13 @@ impl Watch {
             };
             silence.stopped_seconds += 1;
             if silence.stopped_seconds == DEAD_SECONDS {
-                let evidence = since_us / MINUTE_US..now_us / MINUTE_US + 1;
+                let evidence = minute_of(since_us)..minute_of(now_us) + 1;
                 self.spells.push(Spell { since_us, until_us: None, evidence });
             }
         }
     }
 
-    fn end_spell(&mut self, now_us: u64) {
+    fn end_spell(&mut self, now_us: CaptureTime) {
         if let Some(spell) = self.spells.last_mut() {
             spell.until_us.get_or_insert(now_us);
         }

@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use crosstap_export::TapHealth;
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{HealthSample, NO_NAME, Summary};
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND};
 
 use crate::drops::DropSums;
 use crate::measures::{Cells, count};
@@ -22,11 +22,11 @@ pub struct Feeds {
     taps: BTreeMap<String, Feed>,
     drops: DropSums,
     /// The time of the earliest sample of any tap.
-    first_us: Option<u64>,
+    first_us: Option<CaptureTime>,
     /// And of the latest within the range.
-    last_us: Option<u64>,
+    last_us: Option<CaptureTime>,
     /// The range's start, until its first minute is added.
-    start_us: Option<u64>,
+    start_us: Option<CaptureTime>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,13 +34,13 @@ struct Feed {
     is_sampled: bool,
     /// A sample in the range has its agent's running totals.
     has_agents_totals: bool,
-    max_lag_us: Option<u64>,
+    max_lag_us: Option<Micros>,
     /// Of gaps, refusals and drops.
     totals: [Total; 3],
     /// When its latest sample was taken, openings apart.
-    taken_us: u64,
+    taken_us: CaptureTime,
     /// The end of the latest second in which it had a gap.
-    missing_until_us: u64,
+    missing_until_us: CaptureTime,
     /// Whether it was missing for all the time between its latest two samples.
     is_away: bool,
 }
@@ -59,7 +59,7 @@ struct Total {
 
 impl Feeds {
     /// Starts from the totals of the latest minute before the range, which starts at `start_us`.
-    pub fn after(before: Option<&(u64, Summary)>, start_us: u64) -> Feeds {
+    pub fn after(before: Option<&(u64, Summary)>, start_us: CaptureTime) -> Feeds {
         let mut feeds = Feeds::default();
         before.inspect(|(minute, before)| feeds.add(*minute, before));
         let is_stale = feeds.end_short_of(start_us);
@@ -105,9 +105,9 @@ impl Feeds {
             let Some(feed) = self.taps.get_mut(&name(*tap)) else { continue };
             if absence.retired {
                 // No further sample will come.
-                feed.missing_until_us = 0;
+                feed.missing_until_us = CaptureTime::ZERO;
             } else if let Some(last) = absence.missing_seconds.checked_ilog2() {
-                feed.missing_until_us = minute * MINUTE_US + u64::from(last + 1) * SECOND;
+                feed.missing_until_us = minute_start(minute) + u64::from(last + 1) * SECOND;
             }
         }
     }
@@ -117,19 +117,19 @@ impl Feeds {
     }
 
     /// Whether the samples cease too soon to give the totals at that time, as they do while the sink is away.
-    pub fn end_short_of(&self, time_us: u64) -> bool {
+    pub fn end_short_of(&self, time_us: CaptureTime) -> bool {
         self.last_us.is_some_and(|last_us| last_us.saturating_add(TapHealth::REACH_US) < time_us)
     }
 
     /// Whether the run that took the samples was over before the next minute. `minutes` are the last in the
     /// range that has summaries, and the first after it.
     pub fn end_with_their_run(&self, minutes: [u64; 2]) -> bool {
-        let sampled = self.last_us.map_or(0, |last_us| last_us / MINUTE_US);
+        let sampled = self.last_us.map_or(0, minute_of);
         minutes[0] <= sampled && minutes[1] > sampled + 1
     }
 
     /// Ends the range at `end_us`, with what the first minute after it shows, if the run has one.
-    pub fn close(&mut self, end_us: u64, later: Option<&(u64, Summary)>) {
+    pub fn close(&mut self, end_us: CaptureTime, later: Option<&(u64, Summary)>) {
         if self.end_short_of(end_us) {
             return later.into_iter().for_each(|(_, later)| self.confirm(later));
         }
@@ -137,7 +137,8 @@ impl Feeds {
             let sampled_us = later.and_then(|(minute, later)| feed.gap_before(end_us, name, *minute, later));
             // Until the next sample, only a gap that has simply gone on is known.
             let goes_on = feed.is_away && feed.missing_until_us == end_us;
-            let carried_us = sampled_us.unwrap_or(if goes_on { end_us - feed.taken_us } else { 0 });
+            let carried_us =
+                sampled_us.unwrap_or(if goes_on { end_us - feed.taken_us } else { Micros::ZERO });
             feed.totals[GAP].correct(Some(carried_us), u64::saturating_add);
         }
     }
@@ -174,7 +175,7 @@ impl Feeds {
         let show =
             |value: Option<u64>, unit: u64| value.map_or(Value::Null, |value| count(value.div_ceil(unit)));
         vec![
-            ("max_lag_ms", show(feed.max_lag_us, 1000)),
+            ("max_lag_ms", show(feed.max_lag_us.map(Micros::as_micros), 1000)),
             ("feed_gap_ms", show(gap_us, 1000)),
             ("refused", show(refused, 1)),
             ("dropped", show(dropped, 1)),
@@ -183,23 +184,28 @@ impl Feeds {
 }
 
 impl Feed {
+    /// The running total of its gaps, as last sampled.
+    fn latest_gap(&self) -> Option<Micros> {
+        self.totals[GAP].latest.map(Micros::from_micros)
+    }
+
     fn has_unsampled_gap(&self) -> bool {
         self.missing_until_us > self.taken_us
     }
 
     /// How much gap the tap's next sample adds from before `edge_us`: what the seconds that it misses from there on
     /// cannot hold. `later` is the summary of `minute`, the first from there on.
-    fn gap_before(&self, edge_us: u64, name: &str, minute: u64, later: &Summary) -> Option<u64> {
+    fn gap_before(&self, edge_us: CaptureTime, name: &str, minute: u64, later: &Summary) -> Option<Micros> {
         if !self.has_unsampled_gap() {
-            return Some(0);
+            return Some(Micros::ZERO);
         }
         let key = (later.names.find(name)?, NO_NAME);
         let next = later.tables.health.get(key)?.iter().filter(|sample| !sample.is_opening()).min()?;
-        let seconds = next.time_us.saturating_sub(minute * MINUTE_US).div_ceil(SECOND).min(60);
+        let seconds = next.time_us.saturating_since(minute_start(minute)).div_ceil(SECOND).min(60);
         let missing = later.tables.absences.get(key).map_or(0, |absence| absence.missing_seconds);
         let after_us = u64::from((missing & ((1 << seconds) - 1)).count_ones()) * SECOND;
-        let rise_us = next.gap_us.saturating_sub(self.totals[GAP].latest?);
-        Some(rise_us.saturating_sub(after_us).min(edge_us.saturating_sub(self.taken_us)))
+        let rise_us = next.gap_us.saturating_sub(self.latest_gap()?);
+        Some(rise_us.saturating_sub(after_us).min(edge_us.saturating_since(self.taken_us)))
     }
 
     fn add(&mut self, sample: &HealthSample) {
@@ -207,7 +213,7 @@ impl Feed {
         self.has_agents_totals |= sample.refused.or(sample.dropped).is_some();
         // In version 3, one that follows an agent's restart is written as several, microseconds apart.
         if !sample.is_opening() && sample.time_us > self.taken_us + MILLISECOND {
-            let rise_us = sample.gap_us.saturating_sub(self.totals[GAP].latest.unwrap_or(0));
+            let rise_us = sample.gap_us.saturating_sub(self.latest_gap().unwrap_or_default());
             self.is_away = rise_us + SECOND > sample.time_us - self.taken_us;
             self.taken_us = sample.time_us;
         }
@@ -221,13 +227,13 @@ impl Feed {
 }
 
 fn totals_of(sample: &HealthSample) -> [Option<u64>; 3] {
-    [Some(sample.gap_us), sample.refused, sample.dropped]
+    [Some(sample.gap_us.as_micros()), sample.refused, sample.dropped]
 }
 
 impl Total {
-    fn correct(&mut self, amount: Option<u64>, apply: fn(u64, u64) -> u64) {
+    fn correct(&mut self, amount: Option<Micros>, apply: fn(u64, u64) -> u64) {
         self.is_unknown |= amount.is_none();
-        self.gained = self.gained.map(|gained| apply(gained, amount.unwrap_or(0)));
+        self.gained = self.gained.map(|gained| apply(gained, amount.map_or(0, Micros::as_micros)));
     }
 
     fn add(&mut self, now: u64, sample: &HealthSample) {

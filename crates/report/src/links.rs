@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crosstap_export::summary::{Count, Key, LinkStats, NO_NAME, Scope};
+use crosstap_timing::CaptureTime;
 
 use crate::dead_links::DeadLink;
 use crate::measures::{Cells, count, is_much, percent};
@@ -177,7 +178,7 @@ impl<'a> View<'a> {
     }
 
     fn spell_cells(self, dead: Option<&DeadLink>) -> Cells {
-        let time = |time_us: Option<u64>| time_us.map_or(Value::Null, |time_us| Value::Time(time_us as i64));
+        let time = |time_us: Option<CaptureTime>| time_us.map_or(Value::Null, Value::Time);
         match self.kind {
             Kind::Loss | Kind::Links => vec![
                 ("dead_since", time(dead.map(|dead| dead.since_us))),

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
-use crosstap_export::layout::{MINUTE_US, SUMMARIES, minute_of};
+use crosstap_export::layout::{SUMMARIES, minute_of, minute_start};
 use crosstap_export::summary::{Digest, Sample, Summary, Wanted};
 use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, Stretch, read_digest, read_minute};
+use crosstap_timing::{CaptureTime, MINUTE};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::report::SMALLEST;
@@ -93,11 +94,11 @@ pub async fn latest_before(
 
 /// The start of the latest minute with a summary. One from the future, as a wrong clock would make it, is
 /// taken only if there is no other.
-pub async fn latest_minute_us(sink: &Sink) -> Result<Option<u64>, SinkError> {
+pub async fn latest_minute_us(sink: &Sink) -> Result<Option<CaptureTime>, SinkError> {
     const ALLOWED_AHEAD_MINUTES: u64 = 10;
     for end in [minute_of(now_us()) + ALLOWED_AHEAD_MINUTES, u64::MAX] {
         if let Some(minute) = MinuteWalk::new(sink, SUMMARIES, 0..end, Order::NewestFirst).next().await? {
-            return Ok(Some(minute * MINUTE_US));
+            return Ok(Some(minute_start(minute)));
         }
     }
     sink.top().await.map(|_| None)
@@ -105,13 +106,13 @@ pub async fn latest_minute_us(sink: &Sink) -> Result<Option<u64>, SinkError> {
 
 /// The time up to which the sink has data, given the start of its latest minute. That is the time of the leader's latest
 /// sample, or without one the minute's end.
-pub async fn reached_us(sink: &Sink, latest_us: u64) -> Result<u64, SinkError> {
-    for minute_us in [latest_us, latest_us.saturating_sub(MINUTE_US)] {
+pub async fn reached_us(sink: &Sink, latest_us: CaptureTime) -> Result<CaptureTime, SinkError> {
+    for minute_us in [latest_us, latest_us.saturating_sub(MINUTE)] {
         let summary = read_minute(sink, minute_of(minute_us), SMALLEST).await?;
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
         if let Some(time_us) = samples.map(|sample| sample.time_us).max() {
             return Ok(time_us.max(latest_us));
         }
     }
-    Ok(latest_us + MINUTE_US)
+    Ok(latest_us + MINUTE)
 }

@@ -10,6 +10,7 @@ use crosstap_export::{
 };
 use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
 use crosstap_sink::{Expired, Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
+use crosstap_timing::{CaptureTime, Micros};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
@@ -121,8 +122,8 @@ impl RecordFilter {
     }
 
     /// When the records that pass were last seen, if none stayed open for more than `margin_us` after the range.
-    pub(crate) fn last_seen(&self, margin_us: u64) -> TimeRange {
-        let margin_us = if self.active { margin_us } else { 0 };
+    pub(crate) fn last_seen(&self, margin_us: Micros) -> TimeRange {
+        let margin_us = if self.active { margin_us } else { Micros::ZERO };
         TimeRange { to_us: self.time.to_us.and_then(|to_us| to_us.checked_add(margin_us)), ..self.time }
     }
 
@@ -179,7 +180,7 @@ impl RecordFilter {
         let mut require = |columns: &[&str], test| all.push(Condition::new(columns, test));
         let word = |word: &str| CellTest::Among(vec![word.to_owned()]);
         let positive = || CellTest::Between(1..=i64::MAX);
-        let signed = |time_us: u64| i64::try_from(time_us).unwrap_or(i64::MAX);
+        let signed = |time_us: CaptureTime| i64::try_from(time_us.as_micros()).unwrap_or(i64::MAX);
         if self.partial || self.partial_scope.is_some() {
             require(&["partial"], positive());
         }
@@ -261,7 +262,7 @@ pub fn find_records(
     order: Order,
 ) -> Result<impl Stream<Item = Result<Found, SinkError>>, ReportError> {
     filter.check()?;
-    let minutes = filter.last_seen(u64::MAX).minutes();
+    let minutes = filter.last_seen(Micros::MAX).minutes();
     let missing = async move {
         Ok(Found { problems: audit(sink, minutes, Source::Records).await?, ..Found::default() })
     };
@@ -274,7 +275,7 @@ pub(crate) fn search_files(
     filter: RecordFilter,
     order: Order,
 ) -> impl Stream<Item = Result<Found, SinkError>> {
-    let walk = RecordWalk::new(sink, filter.last_seen(u64::MAX).minutes(), order);
+    let walk = RecordWalk::new(sink, filter.last_seen(Micros::MAX).minutes(), order);
     let (conditions, filter) = (Arc::new(filter.conditions()), Arc::new(filter));
     let open = move |file: RecordPath| {
         let (source, path, conditions) = (sink.clone(), file.path.clone(), conditions.clone());

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_export::TapHealth;
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{Absence, NO_NAME, NameId, Summary};
-use crosstap_timing::{DEFAULT_COMMIT_INTERVAL_US, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_COMMIT_INTERVAL_US, MINUTE, Micros, SECOND};
 
 use crate::Query;
 use crate::measures::Cells;
@@ -28,31 +28,31 @@ enum Cause {
     Retired,
 }
 
-type Spell = (Cause, Range<u64>);
+type Spell = (Cause, Range<CaptureTime>);
 
 /// The taps that a range of minutes lacks.
 #[derive(Default)]
 pub struct MissingTaps {
     /// By name.
     taps: BTreeMap<String, Tap>,
-    range_us: Range<u64>,
-    latest_minute_us: u64,
+    range_us: Range<CaptureTime>,
+    latest_minute_us: CaptureTime,
     /// How far the cluster had come at the leader's latest sample.
-    sampled_us: Option<u64>,
+    sampled_us: Option<CaptureTime>,
 }
 
 #[derive(Default)]
 struct Tap {
     site: Option<String>,
     /// Those of one cause are in order, and do not touch.
-    spells_us: BTreeMap<Cause, Vec<Range<u64>>>,
+    spells_us: BTreeMap<Cause, Vec<Range<CaptureTime>>>,
     /// Earlier minutes have shown where its first gap began.
     is_traced: bool,
 }
 
 impl MissingTaps {
     pub fn within(minutes: Range<u64>) -> MissingTaps {
-        let range_us = minutes.start.saturating_mul(MINUTE_US)..minutes.end.saturating_mul(MINUTE_US);
+        let range_us = minute_start(minutes.start)..minute_start(minutes.end);
         MissingTaps { range_us, ..MissingTaps::default() }
     }
 
@@ -70,16 +70,16 @@ impl MissingTaps {
 
     /// Takes only what a minute says of itself.
     pub fn add_own_minute(&mut self, minute: u64, summary: &Summary) {
-        let start_us = minute * MINUTE_US;
+        let start_us = minute_start(minute);
         for &((tap, _), absence) in summary.tables.absences.rows() {
             for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {
                 self.extend(summary, tap, Cause::Gap, start_us + second * SECOND, SECOND);
             }
             if absence.has_untimed_gap {
-                self.extend(summary, tap, Cause::Untimed, start_us, MINUTE_US);
+                self.extend(summary, tap, Cause::Untimed, start_us, MINUTE);
             }
             if absence.retired {
-                self.extend(summary, tap, Cause::Retired, start_us, MINUTE_US);
+                self.extend(summary, tap, Cause::Retired, start_us, MINUTE);
             }
         }
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
@@ -94,8 +94,9 @@ impl MissingTaps {
     /// Takes what a minute, which may lie after the range, says of the gaps that lead up to it.
     pub fn add_earlier_minutes(&mut self, minute: u64, summary: &Summary) {
         for &((tap, _), absence) in summary.tables.absences.rows() {
-            let from_us = minute.saturating_sub(absence.earlier_minutes) * MINUTE_US;
-            if let length_us @ 1.. = (minute * MINUTE_US).min(self.range_us.end).saturating_sub(from_us) {
+            let from_us = minute_start(minute.saturating_sub(absence.earlier_minutes));
+            let length_us = minute_start(minute).min(self.range_us.end).saturating_since(from_us);
+            if !length_us.is_zero() {
                 self.extend(summary, tap, Cause::Gap, from_us, length_us);
             }
         }
@@ -104,12 +105,12 @@ impl MissingTaps {
     /// The latest minute before the range that may hold more of a gap that was under way when the range began.
     pub fn minute_to_trace(&self) -> Option<u64> {
         let starts_us = self.taps.values().filter_map(|tap| tap.open_start_us(self.range_us.start));
-        starts_us.max().map(|start_us| start_us / MINUTE_US - 1)
+        starts_us.max().map(|start_us| minute_of(start_us) - 1)
     }
 
     /// Takes the summary of the [`minute_to_trace`](Self::minute_to_trace).
     pub fn trace(&mut self, minute: u64, summary: &Summary) {
-        let end_us = (minute + 1) * MINUTE_US;
+        let end_us = minute_start(minute + 1);
         for (name, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.open_start_us(end_us) == Some(end_us)) {
             let absence =
                 summary.names.find(name).and_then(|tap| summary.tables.absences.get((tap, NO_NAME)));
@@ -119,7 +120,7 @@ impl MissingTaps {
             let start_us = if tap.is_traced {
                 end_us - last_seconds * SECOND
             } else {
-                minute.saturating_sub(earlier_minutes) * MINUTE_US
+                minute_start(minute.saturating_sub(earlier_minutes))
             };
             tap.spells_us.entry(Cause::Gap).and_modify(|spells_us| spells_us[0].start = start_us);
         }
@@ -145,7 +146,14 @@ impl MissingTaps {
             && (self.range_us.end == spell_us.end || self.sampled_us.is_some_and(is_present))
     }
 
-    fn extend(&mut self, summary: &Summary, tap: NameId, cause: Cause, from_us: u64, length_us: u64) {
+    fn extend(
+        &mut self,
+        summary: &Summary,
+        tap: NameId,
+        cause: Cause,
+        from_us: CaptureTime,
+        length_us: Micros,
+    ) {
         let own = self.taps.entry(summary.names.get(tap).unwrap_or_default().to_owned()).or_default();
         if own.site.is_none() {
             let site = summary.sites.get(&tap).and_then(|&site| summary.names.get(site));
@@ -178,7 +186,9 @@ impl MissingTaps {
     fn spells(&self, causes: &[Cause]) -> Vec<(&str, Vec<Spell>)> {
         let taps = self.taps.iter().map(|(name, tap)| (name.as_str(), tap.spells(causes)));
         let mut taps: Vec<_> = taps.filter(|(_, spells)| !spells.is_empty()).collect();
-        taps.sort_by_key(|(_, spells)| Reverse(spells.iter().map(|(_, us)| us.end - us.start).sum::<u64>()));
+        taps.sort_by_key(|(_, spells)| {
+            Reverse(spells.iter().map(|(_, spell)| spell.end - spell.start).sum::<Micros>())
+        });
         taps
     }
 
@@ -220,7 +230,7 @@ impl MissingTaps {
     }
 
     pub fn blank_row() -> Cells {
-        row("", None, false, false, (Cause::Gap, 0..0))
+        row("", None, false, false, (Cause::Gap, Range::default()))
     }
 
     /// A sentence for each missing tap, and then one for each retired one if `with_retired`.
@@ -257,9 +267,9 @@ impl MissingTaps {
 
 impl Tap {
     /// The start of its first gap, if that is the start of a minute up to `latest_us` and the minute before is unread.
-    fn open_start_us(&self, latest_us: u64) -> Option<u64> {
+    fn open_start_us(&self, latest_us: CaptureTime) -> Option<CaptureTime> {
         let start_us = self.spells_us.get(&Cause::Gap)?.first()?.start;
-        (!self.is_traced && (1..=latest_us).contains(&start_us)).then_some(start_us)
+        (!self.is_traced && CaptureTime::ZERO < start_us && start_us <= latest_us).then_some(start_us)
     }
 
     fn spells(&self, causes: &[Cause]) -> Vec<Spell> {
@@ -284,6 +294,6 @@ fn row(tap: &str, site: Option<&str>, is_exact: bool, is_ongoing: bool, (cause, 
     ]
 }
 
-fn time(time_us: u64) -> Value {
-    Value::Time(time_us as i64)
+fn time(time_us: CaptureTime) -> Value {
+    Value::Time(time_us)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::minute_start;
 use crosstap_export::summary::Summary;
 
 use crate::ReportError;
@@ -29,7 +29,7 @@ impl Moves {
 
     pub fn check(self) -> Result<(), ReportError> {
         self.latest.map_or(Ok(()), |(tap, minute)| {
-            let time = Value::Time((minute * MINUTE_US) as i64).for_table();
+            let time = Value::Time(minute_start(minute)).for_table();
             Err(ReportError::MovedTap(format!(
                 "tap {tap} changed its site by the minute {time}, so a site cannot select its rows; \
                  ask for a range before or after that minute, or for rows by site, total or minute"

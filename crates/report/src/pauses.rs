@@ -5,6 +5,7 @@ use std::ops::Range;
 use crosstap_export::layout::{PAUSED, SUMMARIES, minute_folder};
 use crosstap_export::summary::{Merge, PausedSpell, Pauses, Sample};
 use crosstap_sink::{Expired, Sink, SinkError, Source, Stretch, stretches};
+use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 
 use crate::report::SMALLEST;
@@ -29,7 +30,7 @@ pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Re
         pauses.merge(&part.sums.tables.pauses);
         is_known &= part.sums.problems.is_empty();
     }
-    let window_us = time.from_us.unwrap_or(0)..time.to_us.unwrap_or(u64::MAX);
+    let window_us = time.from_us.unwrap_or(CaptureTime::ZERO)..time.to_us.unwrap_or(CaptureTime::MAX);
     shard.inspect(|&shard| pauses.keep_only(shard));
     let mut notes =
         notes(&pauses, window_us, "Packets of a paused shard are in no record, and the taps spool them.");
@@ -58,7 +59,7 @@ async fn stretches_to_read(sink: &Sink, minutes: Range<u64>) -> Result<Vec<Stret
 }
 
 pub(crate) fn report_notes(pauses: &Pauses, sample: Sample) -> Vec<String> {
-    let mut notes = notes(pauses, 0..u64::MAX, "The others are a fair sample.");
+    let mut notes = notes(pauses, CaptureTime::ZERO..CaptureTime::MAX, "The others are a fair sample.");
     notes.extend((!sample.is_whole()).then(|| {
         format!(
             "Shards that ran had {}% of the range's traffic. Rates hold, and counts are of that share.",
@@ -77,10 +78,10 @@ fn percent(sample: Sample) -> f64 {
     if sample.is_whole() { 100.0 } else { ((sample.percent() * 10.0).round() / 10.0).min(99.9) }
 }
 
-fn notes(pauses: &Pauses, window_us: Range<u64>, effect: &str) -> Vec<String> {
+fn notes(pauses: &Pauses, window_us: Range<CaptureTime>, effect: &str) -> Vec<String> {
     let spells = pauses.spells(window_us);
     let (earlier, latest) = spells.split_at(spells.len().saturating_sub(MOST_NOTES));
-    let time = |time_us: u64| Value::Time(time_us as i64).for_table();
+    let time = |time_us: CaptureTime| Value::Time(time_us).for_table();
     let of_earlier = earlier.first().map(|first| {
         format!("Shards were also paused {} times from {} on.", earlier.len(), time(first.span_us.start))
     });

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_export::Problem;
-use crosstap_export::layout::{MINUTE_US, minutes_text};
+use crosstap_export::layout::{minute_start, minutes_text};
 use crosstap_export::summary::{Absence, Aggregate, Merge, NO_NAME, Pauses, Sample, Scope, Summary, Wanted};
 use crosstap_sink::{Expired, Findings, Sink, SinkError, Source, Stretch, inspect, read_minute, stretches};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
@@ -101,7 +101,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         moves.add(site, *minute, before);
     }
     let before = before.filter(|_| kind == Kind::Taps);
-    let mut feeds = Feeds::after(before.as_ref(), range.start * MINUTE_US);
+    let mut feeds = Feeds::after(before.as_ref(), minute_start(range.start));
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
     let (mut paused, mut sample) = (Pauses::default(), Sample::default());
@@ -153,7 +153,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     }
     trace_gaps(sink, &mut missing).await?;
     // If nothing follows, the run is over, and so are its gaps and drops.
-    let end_us = range.end.saturating_mul(MINUTE_US);
+    let end_us = minute_start(range.end);
     if range.end < u64::MAX && (feeds.end_short_of(end_us) || feeds.has_unsampled_gap()) {
         let later = std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?;
         let later = later.filter(|(minute, _)| !feeds.end_with_their_run([last_minute, *minute]));

@@ -2,6 +2,7 @@
 
 use crosstap_export::Problem;
 use crosstap_sink::{Order, Sink, SinkError, Source, audit};
+use crosstap_timing::CaptureTime;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
@@ -19,7 +20,7 @@ pub trait RecordStore: Sync {
     fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>>;
 
     /// Until when a record can continue one of format version 1.
-    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<u64, SinkError>>;
+    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>>;
 
     /// Where it is, as users know it.
     fn address(&self) -> &str;
@@ -34,7 +35,7 @@ impl RecordStore for Sink {
         audit(self, time.minutes(), Source::Records).boxed()
     }
 
-    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<u64, SinkError>> {
+    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
         version_1::reach_us(self).boxed()
     }
 

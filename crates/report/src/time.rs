@@ -4,22 +4,22 @@ use std::ops::{Range, RangeInclusive};
 use std::time::{SystemTime, UNIX_EPOCH};
 
 use chrono::{DateTime, NaiveDateTime};
-use crosstap_export::layout::{MINUTE_US, minute_of};
-use crosstap_timing::{DurationError, parse_duration};
+use crosstap_export::layout::{minute_of, minutes_until};
+use crosstap_timing::{CaptureTime, DurationError, Micros, parse_duration};
 
-/// A range of time, in microseconds since the Unix epoch.
+/// A range of time.
 #[derive(Clone, Copy, Debug, Default, clap::Args, serde::Serialize, serde::Deserialize)]
 pub struct TimeRange {
     /// Only events, or records last seen, at or after TIME: "2027-01-05 09:30" (UTC), RFC 3339, or an age such as 15m
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]
-    pub from_us: Option<u64>,
+    pub from_us: Option<CaptureTime>,
     /// Only events, or records last seen, before TIME
     #[arg(long = "to", value_name = "TIME", value_parser = parse_time)]
-    pub to_us: Option<u64>,
+    pub to_us: Option<CaptureTime>,
 }
 
 impl TimeRange {
-    pub(crate) fn overlaps(&self, times_us: RangeInclusive<u64>) -> bool {
+    pub(crate) fn overlaps(&self, times_us: RangeInclusive<CaptureTime>) -> bool {
         self.from_us.is_none_or(|from_us| from_us <= *times_us.end())
             && self.to_us.is_none_or(|to_us| *times_us.start() < to_us)
     }
@@ -30,19 +30,20 @@ impl TimeRange {
 
     /// Every minute that the range touches.
     pub fn minutes(&self) -> Range<u64> {
-        minute_of(self.from_us.unwrap_or(0))..self.to_us.map_or(u64::MAX, |to_us| to_us.div_ceil(MINUTE_US))
+        minute_of(self.from_us.unwrap_or(CaptureTime::ZERO))..self.to_us.map_or(u64::MAX, minutes_until)
     }
 }
 
-pub(crate) fn now_us() -> u64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+pub(crate) fn now_us() -> CaptureTime {
+    CaptureTime::ZERO
+        + Micros::from_duration(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
 }
 
-/// Reads a date, a date and time in UTC or with an offset, or an age, as microseconds since the Unix epoch.
-pub fn parse_time(text: &str) -> Result<u64, String> {
+/// Reads a date, a date and time in UTC or with an offset, or an age.
+pub fn parse_time(text: &str) -> Result<CaptureTime, String> {
     let text = text.trim();
     match parse_duration(text) {
-        Ok(age) => return Ok(now_us().saturating_sub(age.as_micros() as u64)),
+        Ok(age) => return Ok(now_us().saturating_sub(Micros::from_duration(age))),
         Err(error @ DurationError::Ambiguous) => return Err(error.to_string()),
         Err(_) => {}
     }
@@ -53,7 +54,7 @@ pub fn parse_time(text: &str) -> Result<u64, String> {
     let time = (["", ":00", " 00:00:00"].into_iter().find_map(|rest| in_utc(rest).ok())).or_else(|| {
         ["%F %T%.f%#z", "%F %R%#z"].into_iter().find_map(|f| Some(with_offset(f).ok()?.naive_utc()))
     });
-    time.and_then(|time| time.and_utc().timestamp_micros().try_into().ok()).ok_or_else(|| {
+    time.and_then(|time| time.and_utc().timestamp_micros().try_into().ok()).map(CaptureTime::from_micros).ok_or_else(|| {
         format!("{text:?} is not a time since 1970; write 2027-01-05T09:30:00Z, \"2027-01-05 09:30\" (UTC) or an age such as 15m")
     })
 }

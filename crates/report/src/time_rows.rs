@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crosstap_export::layout::{DAY_MINUTES, MINUTE_US};
+use crosstap_export::layout::{DAY_MINUTES, minute_start};
 use crosstap_export::summary::{Aggregate, Merge, Sample, Summary};
 
 use crate::By;
@@ -126,14 +126,11 @@ impl OpenRow {
 impl Row {
     /// Also returns whether the row is shown.
     fn finish(self, unit: Unit, view: View) -> (Cells, bool) {
-        let [start_us, end_us] = [self.minutes.start, self.minutes.end].map(|minute| minute * MINUTE_US);
+        let [start_us, end_us] = [self.minutes.start, self.minutes.end].map(minute_start);
         let dead_links =
             &Vec::from_iter(view.dead_links.iter().filter(|dead| dead.overlaps(start_us, end_us)).cloned());
         let dead = View { dead_links, ..view }.dead_link_cells(None);
         let is_shown = self.is_shown || !(dead.is_empty() || dead_links.is_empty());
-        (
-            [vec![(unit.column, Value::Time(start_us as i64))], self.measures, dead, self.last].concat(),
-            is_shown,
-        )
+        ([vec![(unit.column, Value::Time(start_us))], self.measures, dead, self.last].concat(), is_shown)
     }
 }

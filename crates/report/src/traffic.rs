@@ -3,10 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crosstap_export::layout::{MINUTE_US, minute_of};
+use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{Aggregate, Key, LinkStats, Sample, Scope, Summary, Wanted};
 use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
-use crosstap_timing::{DEFAULT_IDLE_TIMEOUT_US, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT_US, MINUTE, Micros, SECOND};
 
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::measures::{
@@ -19,7 +19,7 @@ use crate::view::View;
 use crate::{By, Kind, Query, load};
 
 /// A minute's last connections are counted this long after its end.
-const COUNTED_WITHIN_US: u64 = DEFAULT_IDLE_TIMEOUT_US + SECOND;
+const COUNTED_WITHIN_US: Micros = DEFAULT_IDLE_TIMEOUT_US.plus(SECOND);
 /// A sink whose latest minute is older than this is taken to have all that it will get.
 const FINISHED_AFTER_MINUTES: u64 = 5;
 
@@ -35,7 +35,7 @@ const MOST_LINKS: usize = 1000;
 
 /// One minute's figures.
 pub struct Traffic {
-    pub end_us: u64,
+    pub end_us: CaptureTime,
     /// The share of the traffic that the figures rest on. It is under 1 while shards are paused.
     pub sampled_ratio: f64,
     /// The total, and then taps, sites and prefix groups.
@@ -83,7 +83,7 @@ impl TrafficRow {
 }
 
 /// Reads the latest minute that is finished at `now_us`. `None` if there is none yet.
-pub async fn latest_traffic(sink: &Sink, now_us: u64) -> Result<Option<Traffic>, SinkError> {
+pub async fn latest_traffic(sink: &Sink, now_us: CaptureTime) -> Result<Option<Traffic>, SinkError> {
     let Some((number, is_last)) = finished_minute(sink, now_us).await? else { return Ok(None) };
     let looked_back = number.saturating_sub(LOOK_BACK_MINUTES)..number;
     let mut finder = DeadLinkFinder::at(now_us);
@@ -96,14 +96,14 @@ pub async fn latest_traffic(sink: &Sink, now_us: u64) -> Result<Option<Traffic>,
     finder.add(number, &summary);
     finder.doubt(found.doubtful);
     let minute = Minute {
-        start_us: number * MINUTE_US,
+        start_us: minute_start(number),
         sample: Sample::of_minute(number, &summary),
         lacks_files: finder.first_doubtful(&(number..number + 1)).is_some(),
         is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
     };
     let (query, missing) = (&Query::default(), &MissingTaps::in_minute(number, &summary));
     let [dead_links, doubted_links] = &finder.finish(query).map(|mut links| {
-        links.retain(|dead| dead.overlaps(minute.start_us, minute.start_us + MINUTE_US));
+        links.retain(|dead| dead.overlaps(minute.start_us, minute.start_us + MINUTE));
         links
     });
     let (kind, by, scope) = (Kind::Loss, By::Link, Scope::Total);
@@ -123,7 +123,7 @@ pub async fn latest_traffic(sink: &Sink, now_us: u64) -> Result<Option<Traffic>,
     omitted.push(("link", links.len().saturating_sub(MOST_LINKS)));
     links.truncate(MOST_LINKS);
     Ok(Some(Traffic {
-        end_us: minute.start_us + MINUTE_US,
+        end_us: minute.start_us + MINUTE,
         sampled_ratio: minute.sample.percent() / 100.0,
         places,
         links,
@@ -135,7 +135,7 @@ pub async fn latest_traffic(sink: &Sink, now_us: u64) -> Result<Option<Traffic>,
 ///
 /// The leader's samples say how far the cluster has come. The wall clock would not do: while the cluster waits for a
 /// tap or replaces a node, a minute that is half written would read as a drop in traffic.
-async fn finished_minute(sink: &Sink, now_us: u64) -> Result<Option<(u64, bool)>, SinkError> {
+async fn finished_minute(sink: &Sink, now_us: CaptureTime) -> Result<Option<(u64, bool)>, SinkError> {
     let Some(latest) = load::latest_minute_us(sink).await?.map(minute_of) else { return Ok(None) };
     let (mut reached_us, mut with_traffic) = (None, None);
     for minute in (latest.saturating_sub(2)..=latest).rev() {
@@ -143,7 +143,7 @@ async fn finished_minute(sink: &Sink, now_us: u64) -> Result<Option<(u64, bool)>
         reached_us = reached_us.or(sampled_us(&summary));
         with_traffic = with_traffic.or(has_traffic(&summary).then_some(minute));
         let is_written = with_traffic == Some(minute) || !summary.sites.is_empty();
-        if is_written && reached_us >= Some((minute + 1) * MINUTE_US + COUNTED_WITHIN_US) {
+        if is_written && reached_us >= Some(minute_start(minute + 1) + COUNTED_WITHIN_US) {
             return Ok(Some((minute, false)));
         }
     }
@@ -152,13 +152,13 @@ async fn finished_minute(sink: &Sink, now_us: u64) -> Result<Option<(u64, bool)>
         .map(|minute| (minute, true)))
 }
 
-fn sampled_us(summary: &Summary) -> Option<u64> {
+fn sampled_us(summary: &Summary) -> Option<CaptureTime> {
     let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
     samples.filter(|sample| !sample.is_opening()).map(|sample| sample.time_us).max()
 }
 
 struct Minute {
-    start_us: u64,
+    start_us: CaptureTime,
     sample: Sample,
     /// A summary is missing, damaged or abandoned.
     lacks_files: bool,

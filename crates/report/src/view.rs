@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use crosstap_export::summary::{Aggregate, Key, Measure, NO_NAME, NameId, Scope, Server, Summary};
+use crosstap_timing::SignedMicros;
 
 use crate::dead_links::DeadLink;
 use crate::health::Feeds;
@@ -198,10 +199,16 @@ impl<'a> View<'a> {
         let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
         cells.extend(measures(Kind::Taps, &aggregate, false));
         cells.extend(feeds.cells(name));
-        cells.push(("clock_offset_us", offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us))));
+        cells.push((
+            "clock_offset_us",
+            offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us.as_micros())),
+        ));
         cells.push((
             "clock_error_us",
-            offset.and_then(|offset| offset.error_us).map_or(Value::Null, Value::Number),
+            offset
+                .and_then(|offset| offset.error_us)
+                .map(SignedMicros::as_micros)
+                .map_or(Value::Null, Value::Number),
         ));
         cells.extend(later_measures(Kind::Taps, &aggregate, false, Hidden::Nothing));
         cells.extend(self.missing.cells());

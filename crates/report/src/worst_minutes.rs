@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::minute_start;
 use crosstap_export::summary::Summary;
 
 use crate::measures::{Cells, count};
@@ -30,7 +30,7 @@ impl WorstMinutes {
             [(_, Value::Text(up)), (_, Value::Text(down)), ..] => self.0.get(&[up.clone(), down.clone()]),
             _ => None,
         };
-        let start = |&(minute, _): &(u64, u64)| Value::Time((minute * MINUTE_US) as i64);
+        let start = |&(minute, _): &(u64, u64)| Value::Time(minute_start(minute));
         row.push(("worst_minute", worst.map_or(Value::Null, start)));
         row.push(("worst_minute_lost", worst.map_or(Value::Null, |&(_, lost)| count(lost))));
     }

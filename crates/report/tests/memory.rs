@@ -5,11 +5,12 @@
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::minute_start;
 use crosstap_export::summary::HealthSample;
 use crosstap_export::{TapHealth, health_file};
 use crosstap_report::{Kind, Query, report};
 use crosstap_sink::Sink;
+use crosstap_timing::MICROSECOND;
 
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
 static PEAK: AtomicUsize = AtomicUsize::new(0);
@@ -38,7 +39,7 @@ async fn a_report_does_not_keep_the_health_samples_of_its_range() {
     let dir = tempfile::tempdir().unwrap();
     let taps = Vec::from_iter((0..140).map(|tap| TapHealth { tap: tap.to_string(), ..TapHealth::default() }));
     for minute in 0..MINUTES as u64 {
-        let file = health_file("n1", minute * MINUTE_US + 1, &taps);
+        let file = health_file("n1", minute_start(minute) + MICROSECOND, &taps);
         let path = dir.path().join(file.path);
         std::fs::create_dir_all(path.parent().unwrap())
             .and_then(|()| std::fs::write(path, file.bytes))

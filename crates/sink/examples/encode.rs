@@ -10,6 +10,7 @@ use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_sink::{Sink, read_records};
 use crosstap_testkit::{PushWhole, RecordMaker, cpu_seconds};
+use crosstap_timing::MICROSECOND;
 
 const WORKERS: usize = 8;
 /// One worker's share of a commit at full load, with 21 nodes.
@@ -35,7 +36,8 @@ async fn main() {
     ];
     for (name, unanswered, with_data, ipv6) in mixes {
         let mut maker = RecordMaker::new(7, 140);
-        (maker.unanswered, maker.with_data, maker.ipv6, maker.spacing_us) = (unanswered, with_data, ipv6, 10);
+        (maker.unanswered, maker.with_data, maker.ipv6, maker.spacing_us) =
+            (unanswered, with_data, ipv6, 10 * MICROSECOND);
         let labels = Labels::new(maker.tap_names_and_sites(), PrefixGroups::default());
         measure(name, &maker.take(WORKERS * RECORDS_PER_CUT).collect::<Vec<_>>(), labels);
     }

@@ -14,6 +14,7 @@ use anyhow::{Context, ensure};
 use crosstap_packet::batch::SegmentBatch;
 use crosstap_packet::vector_levels;
 use crosstap_slice::{SliceWriter, Sorter, StepReader, check};
+use crosstap_timing::{CaptureTime, Micros};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,7 +25,7 @@ const TIMED_PACKETS: usize = 6000;
 fn main() -> anyhow::Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let ([batch_ms, shards], sources) = arguments.split_first_chunk().context("too few arguments")?;
-    let (step_us, mut inputs) = (batch_ms.parse::<u64>()? * 1000, Vec::new());
+    let (step_us, mut inputs) = (Micros::from_millis(batch_ms.parse()?), Vec::new());
     for source in sources {
         inputs.extend(steps::cut(source, step_us, shards.parse()?)?);
     }
@@ -55,9 +56,14 @@ fn main() -> anyhow::Result<()> {
                 });
                 timed(&mut best_ns[2], || {
                     for slice in &slices {
-                        reader.read(0..step_us, &[(0, slice)], &mut batch, |batch| {
-                            read += black_box(batch).keys().iter().map(|key| key.packets).sum::<u32>();
-                        });
+                        reader.read(
+                            CaptureTime::ZERO..CaptureTime::ZERO + step_us,
+                            &[(0, slice)],
+                            &mut batch,
+                            |batch| {
+                                read += black_box(batch).keys().iter().map(|key| key.packets).sum::<u32>();
+                            },
+                        );
                     }
                 });
                 bytes += slices.iter().map(|slice| slice.len()).sum::<usize>();

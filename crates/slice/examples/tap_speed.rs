@@ -15,12 +15,13 @@ use anyhow::{bail, ensure};
 use crosstap_packet::Frame;
 use crosstap_slice::{Feed, Sharding};
 use crosstap_testkit::thread_cpu_time;
+use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const STEP_US: u64 = 2_000_000;
+const STEP_US: Micros = Micros::from_secs(2);
 /// Each case plays about so many packets.
 const PACKETS: usize = 10_000_000;
 /// So many frames are brought into the processor's cache at a time, as a capture or the generator leaves them.
@@ -61,7 +62,7 @@ fn second_step(profile: &str, wrapping: &str) -> anyhow::Result<Vec<Wrapped>> {
     let mut first_step = None;
     while tap.fill(&mut block) {
         for frame in block.frames() {
-            match frame.time_us / STEP_US - *first_step.get_or_insert(frame.time_us / STEP_US) {
+            match (frame.time_us - *first_step.get_or_insert(frame.time_us.floor(STEP_US))) / STEP_US {
                 0 => continue,
                 1 => {}
                 _ => return Ok(bursts),
@@ -123,7 +124,7 @@ fn push(feed: &mut Feed, wrapped: &Wrapped) {
 struct Wrapped {
     bytes: Vec<u8>,
     /// Each frame's time, length on the wire, and place.
-    frames: Vec<(u64, u32, Range<usize>)>,
+    frames: Vec<(CaptureTime, u32, Range<usize>)>,
 }
 
 impl Wrapped {

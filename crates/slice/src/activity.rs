@@ -1,6 +1,7 @@
 //! What a tap remembers of its connections, to tell darkness from quiet.
 
 use crosstap_packet::{Flags, Flow, Parsed, Row};
+use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 
@@ -20,9 +21,13 @@ impl Default for Activity {
 
 impl Activity {
     #[inline(always)]
-    pub fn handle_packet(&mut self, packet: &Parsed, time_us: u64) {
+    pub fn handle_packet(&mut self, packet: &Parsed, time_us: CaptureTime) {
         let [kind, closes] = Activity::kind(packet);
-        self.note(Activity::connection(&packet.flow), kind.into(), time_us << 1 | u64::from(closes));
+        self.note(
+            Activity::connection(&packet.flow),
+            kind.into(),
+            time_us.as_micros() << 1 | u64::from(closes),
+        );
     }
 
     /// The same for both directions.
@@ -65,15 +70,19 @@ impl Activity {
     }
 
     /// Each one's last time, and whether it is closed.
-    pub fn connections(&self) -> impl Iterator<Item = (u64, bool)> {
+    pub fn connections(&self) -> impl Iterator<Item = (CaptureTime, bool)> {
         let notes = self.0.as_chunks().0.iter();
-        notes.map(|&[other, ack, syn, _]| (other.max(ack).max(syn) >> 1, other.max(syn) & 1 != 0))
+        notes.map(|&[other, ack, syn, _]| (time_of(other.max(ack).max(syn)), other.max(syn) & 1 != 0))
     }
 
     /// When each one began.
-    pub fn starts_us(&self) -> impl Iterator<Item = u64> {
-        self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| syn >> 1)
+    pub fn starts_us(&self) -> impl Iterator<Item = CaptureTime> {
+        self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| time_of(syn))
     }
+}
+
+fn time_of(note: u64) -> CaptureTime {
+    CaptureTime::from_micros(note >> 1)
 }
 
 #[cfg(test)]

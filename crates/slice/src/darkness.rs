@@ -5,87 +5,90 @@
 
 use std::ops::Range;
 
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use crate::activity::Activity;
 
 /// Traffic is steady once it has gone on for `STEADY_US` with no pause longer than `PAUSE_US`.
-const PAUSE_US: u64 = 300 * MILLISECOND;
-const STEADY_US: u64 = 3 * SECOND;
+const PAUSE_US: Micros = Micros::from_millis(300);
+const STEADY_US: Micros = Micros::from_secs(3);
 /// After darkness or a flap this much will do, since a mirror may fail again at once. A flap is an unusual silence that is
 /// too short to be darkness. If steady TCP goes on after either, it keeps that name for `STEADY_US` in any case.
-const STEADY_AGAIN_US: u64 = SECOND;
+const STEADY_AGAIN_US: Micros = SECOND;
 /// Steady traffic is busy if so many connections had a packet in so much time before its last frame.
-const BUSY: [(usize, u64); 2] = [(5, PAUSE_US), (8, SECOND)];
+const BUSY: [(usize, Micros); 2] = [(5, PAUSE_US), (8, SECOND)];
 /// One of them must be open, or else the traffic may simply be over. But short connections are often all closed. So it is
 /// enough that this many began in the last second, if the traffic has been steady for longer than a burst.
 const ARRIVALS: usize = 16;
-const LASTING_US: u64 = 20 * SECOND;
+const LASTING_US: Micros = Micros::from_secs(20);
 /// A busy tap is dark if it shows no frame for this long. Its watermark waits for the answer, so this is
 /// as long as a drained link's control frames can be waited for.
-const DARK_US: u64 = 3 * SECOND;
+const DARK_US: Micros = Micros::from_secs(3);
 /// A shorter silence is darkness if TCP goes on after it, and it is `UNUSUAL` times as long as any pause.
-const SHORTEST_DARK_US: u64 = SECOND;
+const SHORTEST_DARK_US: Micros = SECOND;
 const UNUSUAL: u64 = 10;
 
 const _: () = {
-    assert!(UNUSUAL * PAUSE_US <= DARK_US, "darkness is unusual on every steady tap");
-    assert!(SHORTEST_DARK_US > 3 * PAUSE_US, "connections that all wait for one timeout are not dark");
+    assert!(!PAUSE_US.times(UNUSUAL).exceeds(DARK_US), "darkness is unusual on every steady tap");
+    assert!(
+        SHORTEST_DARK_US.exceeds(PAUSE_US.times(3)),
+        "connections that all wait for one timeout are not dark"
+    );
 };
 
 /// Takes every frame of a tap in time order, and names the times in which it was dark.
 pub(crate) struct Darkness {
-    pub first_frame_us: Option<u64>,
-    pub last_frame_us: u64,
+    pub first_frame_us: Option<CaptureTime>,
+    pub last_frame_us: CaptureTime,
     /// Whether the tap was busy before these frames began, so that they are steady until their first pause.
     pub was_busy: bool,
     /// From when the traffic counts as steady, unless it pauses first.
-    steady_from_us: u64,
+    steady_from_us: CaptureTime,
     /// Likewise, as lasting.
-    lasting_from_us: u64,
-    longest_pause_us: u64,
+    lasting_from_us: CaptureTime,
+    longest_pause_us: Micros,
     /// Until when the traffic counts as steady because it was so before a dropout.
-    grace_until_us: u64,
+    grace_until_us: CaptureTime,
     suspect: Option<Suspect>,
 }
 
 /// A silence that was darkness or a flap if TCP follows it at once.
 struct Suspect {
-    span_us: Range<u64>,
+    span_us: Range<CaptureTime>,
     /// Whether the traffic before it was steady without grace.
     was_steady: bool,
-    lasting_from_us: u64,
+    lasting_from_us: CaptureTime,
 }
 
 impl Darkness {
     pub fn new() -> Darkness {
         Darkness {
             first_frame_us: None,
-            last_frame_us: 0,
+            last_frame_us: CaptureTime::ZERO,
             was_busy: false,
-            steady_from_us: u64::MAX,
-            lasting_from_us: u64::MAX,
-            longest_pause_us: 0,
-            grace_until_us: 0,
+            steady_from_us: CaptureTime::MAX,
+            lasting_from_us: CaptureTime::MAX,
+            longest_pause_us: Micros::ZERO,
+            grace_until_us: CaptureTime::ZERO,
             suspect: None,
         }
     }
 
     /// The last frame's time, and the longest silence that is not worth judging, unless any is.
     #[inline(always)]
-    pub fn routine(&self) -> Option<(u64, u64)> {
+    pub fn routine(&self) -> Option<(CaptureTime, Micros)> {
         self.suspect.is_none().then_some((self.last_frame_us, self.longest_pause_us))
     }
 
     /// Takes frames up to this time, which all kept to the [`routine`](Self::routine).
     #[inline(always)]
-    pub fn pass_frames(&mut self, last_us: u64) {
+    pub fn pass_frames(&mut self, last_us: CaptureTime) {
         self.last_frame_us = last_us;
     }
 
     /// Takes a frame if it ends no silence worth judging, as nearly all do. Otherwise call `handle_frame`.
     #[inline(always)]
-    pub fn pass_frame(&mut self, time_us: u64) -> bool {
+    pub fn pass_frame(&mut self, time_us: CaptureTime) -> bool {
         let passes =
             time_us <= self.last_frame_us.wrapping_add(self.longest_pause_us) && self.suspect.is_none();
         if passes {
@@ -97,7 +100,12 @@ impl Darkness {
     /// Returns the darkness that this frame proves. No packet lies between its start and this frame.
     /// `activity` holds the packets before it.
     #[inline(always)]
-    pub fn handle_frame(&mut self, time_us: u64, is_packet: bool, activity: &Activity) -> Option<Range<u64>> {
+    pub fn handle_frame(
+        &mut self,
+        time_us: CaptureTime,
+        is_packet: bool,
+        activity: &Activity,
+    ) -> Option<Range<CaptureTime>> {
         if self.pass_frame(time_us) {
             return None;
         }
@@ -108,29 +116,38 @@ impl Darkness {
 
     /// Says what is known once every frame before `now_us` is in: the time before which no darkness will
     /// turn out to have begun, and the darkness that goes on at that time. `is_busy` is [`Self::is_busy`].
-    pub fn at(&self, now_us: u64, is_busy: impl FnOnce() -> bool) -> (u64, Option<Range<u64>>) {
+    pub fn at(
+        &self,
+        now_us: CaptureTime,
+        is_busy: impl FnOnce() -> bool,
+    ) -> (CaptureTime, Option<Range<CaptureTime>>) {
         if let Some(Suspect { span_us, .. }) = &self.suspect
             && now_us <= span_us.end + PAUSE_US
         {
             return (span_us.start.min(now_us), None);
         }
-        match now_us.saturating_sub(self.last_frame_us) {
+        match now_us.saturating_since(self.last_frame_us) {
             _ if !is_busy() => (now_us, None),
-            ..DARK_US => (self.last_frame_us.min(now_us), None),
+            silence_us if silence_us < DARK_US => (self.last_frame_us.min(now_us), None),
             _ => (now_us, Some(self.last_frame_us..now_us)),
         }
     }
 
     /// False if [`at`](Self::at) would surely find no darkness.
     #[inline(always)]
-    pub fn may_be_dark(&self, now_us: u64) -> bool {
-        now_us.saturating_sub(self.last_frame_us) >= DARK_US
+    pub fn may_be_dark(&self, now_us: CaptureTime) -> bool {
+        now_us.saturating_since(self.last_frame_us) >= DARK_US
     }
 
     #[cold]
-    fn judge_silence(&mut self, time_us: u64, is_packet: bool, activity: &Activity) -> Option<Range<u64>> {
+    fn judge_silence(
+        &mut self,
+        time_us: CaptureTime,
+        is_packet: bool,
+        activity: &Activity,
+    ) -> Option<Range<CaptureTime>> {
         self.first_frame_us.get_or_insert(time_us);
-        let silence_us = time_us.saturating_sub(self.last_frame_us);
+        let silence_us = time_us.saturating_since(self.last_frame_us);
         if silence_us <= PAUSE_US {
             self.longest_pause_us = self.longest_pause_us.max(silence_us);
         } else {
@@ -140,7 +157,7 @@ impl Darkness {
                 was_steady: self.has_gone_on(self.steady_from_us),
                 lasting_from_us: self.lasting_from_us,
             });
-            (self.steady_from_us, self.longest_pause_us) = (time_us.saturating_add(STEADY_US), 0);
+            (self.steady_from_us, self.longest_pause_us) = (time_us.saturating_add(STEADY_US), Micros::ZERO);
             self.lasting_from_us = time_us.saturating_add(LASTING_US);
         }
         self.suspect.take_if(|suspect| time_us > suspect.span_us.end.saturating_add(PAUSE_US));
@@ -157,7 +174,7 @@ impl Darkness {
         is_dark.then_some(span_us)
     }
 
-    fn has_gone_on(&self, from_us: u64) -> bool {
+    fn has_gone_on(&self, from_us: CaptureTime) -> bool {
         let never_paused =
             self.first_frame_us.is_some_and(|us| us.saturating_add(STEADY_US) == self.steady_from_us);
         from_us <= self.last_frame_us || (self.was_busy && never_paused)
@@ -165,7 +182,7 @@ impl Darkness {
 
     /// Whether steady traffic of many connections was in mid-flight at the last frame, or new ones kept coming.
     pub fn is_busy(&self, activity: &Activity) -> bool {
-        let within = |span_us: u64| {
+        let within = |span_us: Micros| {
             activity
                 .connections()
                 .filter(move |(last_us, _)| last_us.saturating_add(span_us) >= self.last_frame_us)
@@ -181,6 +198,7 @@ impl Darkness {
 #[cfg(test)]
 mod tests {
     use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Segment};
+    use crosstap_timing::MILLISECOND;
 
     use super::*;
 
@@ -191,9 +209,9 @@ mod tests {
         dark_ms: Vec<(u64, u64)>,
     }
 
-    const START_US: u64 = 1_800_000_000 * SECOND;
+    const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
-    fn ms(time_us: u64) -> u64 {
+    fn ms(time_us: CaptureTime) -> u64 {
         (time_us - START_US) / MILLISECOND
     }
 

@@ -16,6 +16,7 @@
 use std::io::{self, Read, Seek, SeekFrom, Write};
 
 use bytes::{Buf, BufMut, Bytes};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::codec::upgrade;
 use crate::{Batch, MAX_STEP_US, Slice, SliceError, check};
@@ -61,10 +62,10 @@ pub struct SpoolWriter<W> {
 }
 
 impl<W: Write> SpoolWriter<W> {
-    pub fn new(mut out: W, step_us: u64) -> io::Result<Self> {
+    pub fn new(mut out: W, step_us: Micros) -> io::Result<Self> {
         let mut head = MAGIC.to_vec();
         head.put_u8(VERSION);
-        head.put_u64_le(step_us);
+        head.put_u64_le(step_us.as_micros());
         out.write_all(&with_checksum(head))?;
         Ok(SpoolWriter { out })
     }
@@ -78,8 +79,8 @@ impl<W: Write> SpoolWriter<W> {
             body.put_slice(&slice.bytes);
         }
         let mut head = Vec::new();
-        head.put_u64_le(batch.from_us);
-        head.put_u64_le(batch.to_us);
+        head.put_u64_le(batch.from_us.as_micros());
+        head.put_u64_le(batch.to_us.as_micros());
         head.put_u8(batch.lossy.into());
         head.put_u64_le(body.len() as u64);
         head.put_u32_le(crc32fast::hash(&body));
@@ -109,8 +110,8 @@ fn without_checksum(head: &[u8], offset: u64) -> Result<&[u8], SpoolError> {
 /// Where one batch lies in a spool.
 #[derive(Clone, Copy, Debug)]
 pub struct SpoolEntry {
-    pub from_us: u64,
-    pub to_us: u64,
+    pub from_us: CaptureTime,
+    pub to_us: CaptureTime,
     pub lossy: bool,
     body_offset: u64,
     body_bytes: u64,
@@ -120,7 +121,7 @@ pub struct SpoolEntry {
 /// Lists a spool's entries without reading their bodies, so that they can be read in time order.
 pub struct SpoolReader<R> {
     input: R,
-    step_us: u64,
+    step_us: Micros,
     next_offset: u64,
     file_bytes: u64,
 }
@@ -136,14 +137,14 @@ impl<R: Read + Seek> SpoolReader<R> {
             _ if head.len() < FILE_HEAD_BYTES => return Err(SpoolError::Truncated(0)),
             _ => {}
         }
-        let step_us = (&without_checksum(&head, 0)?[MAGIC.len() + 1..]).get_u64_le();
-        if !(1..=MAX_STEP_US).contains(&step_us) {
+        let step_us = Micros::from_micros((&without_checksum(&head, 0)?[MAGIC.len() + 1..]).get_u64_le());
+        if !(MICROSECOND..=MAX_STEP_US).contains(&step_us) {
             return Err(SpoolError::Damaged(0));
         }
         Ok(SpoolReader { input, step_us, next_offset: FILE_HEAD_BYTES as u64, file_bytes })
     }
 
-    pub fn step_us(&self) -> u64 {
+    pub fn step_us(&self) -> Micros {
         self.step_us
     }
 
@@ -160,8 +161,8 @@ impl<R: Read + Seek> SpoolReader<R> {
         self.input.read_exact(&mut head)?;
         let mut fields = without_checksum(&head, offset)?;
         let entry = SpoolEntry {
-            from_us: fields.get_u64_le(),
-            to_us: fields.get_u64_le(),
+            from_us: CaptureTime::from_micros(fields.get_u64_le()),
+            to_us: CaptureTime::from_micros(fields.get_u64_le()),
             lossy: fields.get_u8() != 0,
             body_offset,
             body_bytes: fields.get_u64_le(),

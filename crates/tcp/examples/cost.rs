@@ -8,10 +8,14 @@ use std::hint::black_box;
 
 use crosstap_packet::{FlowKey, Parser, Segment, TapId};
 use crosstap_tcp::{Bound, Connection, HalfOpen, Rules, STATE_VERSION};
+use crosstap_timing::Micros;
 use crosstap_traffic::{Block, Profile, Traffic};
 
-const RULES: Rules =
-    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::from_millis(250),
+};
 const REPEATS: usize = 7;
 
 type Sightings = Vec<(TapId, Segment)>;

@@ -2,6 +2,7 @@
 
 use crosstap_packet::batch::KeyLanes;
 use crosstap_packet::{Segment, TapId};
+use crosstap_timing::CaptureTime;
 
 use crate::Sighting;
 
@@ -10,7 +11,7 @@ pub trait Packets {
     fn left(&self) -> usize;
 
     /// `None` if no packet is left within `bound`'s time.
-    fn next_time_us(&self, bound: Bound) -> Option<u64>;
+    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime>;
 
     /// Shows `take` the next packet, if there is one, and drops it if that returns true.
     fn offer(&mut self, take: impl FnOnce(TapId, &Segment) -> bool) -> bool;
@@ -64,12 +65,12 @@ pub trait Packets {
 #[derive(Clone, Copy, Debug)]
 pub struct Bound {
     /// The latest time that it takes.
-    pub last_us: u64,
+    pub last_us: CaptureTime,
     pub packets: usize,
 }
 
 impl Bound {
-    pub const NONE: Bound = Bound { last_us: u64::MAX, packets: usize::MAX };
+    pub const NONE: Bound = Bound { last_us: CaptureTime::MAX, packets: usize::MAX };
 
     #[inline(always)]
     pub fn is_timely(self, segment: &Segment) -> bool {
@@ -84,7 +85,7 @@ impl Packets for &[Sighting<'_>] {
     }
 
     #[inline(always)]
-    fn next_time_us(&self, bound: Bound) -> Option<u64> {
+    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
         self.first().map(|(_, segment)| segment.time_us).filter(|&time_us| time_us <= bound.last_us)
     }
 
@@ -105,7 +106,7 @@ impl Packets for KeyLanes<'_> {
     }
 
     #[inline(always)]
-    fn next_time_us(&self, bound: Bound) -> Option<u64> {
+    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
         self.next_lane().map(|lane| self.front(lane).1.time_us).filter(|&time_us| time_us <= bound.last_us)
     }
 

@@ -6,6 +6,7 @@
 use std::ops::{Add, Sub};
 
 use crosstap_packet::{Flags, Segment};
+use crosstap_timing::CaptureTime;
 
 /// The farthest that one segment is believed to move a sequence or acknowledgement number on its own.
 pub const MAX_JUMP: u32 = 1 << 24;
@@ -118,8 +119,8 @@ impl SeqNumber {
 
 impl ShortTime {
     #[inline(always)]
-    pub fn of(time_us: u64) -> ShortTime {
-        ShortTime(time_us as u32)
+    pub fn of(time_us: CaptureTime) -> ShortTime {
+        ShortTime(time_us.as_micros() as u32)
     }
 
     /// Stands for the time of something that has not happened yet. Zero would lie in the near future now and then.

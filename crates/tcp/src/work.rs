@@ -3,11 +3,15 @@
 use std::cell::Cell;
 
 use crosstap_packet::{Flags, FlowKey, Segment, Side};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::{Connection, Pieces, Rules, Siblings};
 
-const RULES: Rules =
-    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::from_millis(250),
+};
 
 thread_local!(static STEPS: Cell<usize> = const { Cell::new(0) });
 
@@ -22,8 +26,17 @@ fn steps_of(work: impl FnOnce()) -> usize {
     STEPS.get()
 }
 
-fn segment(time_us: u64, sender: Side, flags: Flags, seq: u32, ack: u32) -> Segment {
-    Segment { time_us, sender, flags, seq, ack, window: 9, ttl: 60, ..Segment::default() }
+fn segment(micros: u64, sender: Side, flags: Flags, seq: u32, ack: u32) -> Segment {
+    Segment {
+        time_us: CaptureTime::from_micros(micros),
+        sender,
+        flags,
+        seq,
+        ack,
+        window: 9,
+        ttl: 60,
+        ..Segment::default()
+    }
 }
 
 /// Handshakes on one key, each tried ten times and seen at two taps.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::SteadyTime;
+use crate::{Micros, SteadyTime, WallTime};
 
 /// A host's clocks at one instant.
 #[derive(Clone, Copy, Debug)]
@@ -10,9 +10,8 @@ pub struct Now {
     /// Never steps, and stands still while the host is suspended.
     pub steady: SteadyTime,
     /// Never steps, and runs on while the host is suspended.
-    pub uptime_us: u64,
-    /// Since the Unix epoch.
-    pub wall_us: u64,
+    pub uptime_us: Micros,
+    pub wall_us: WallTime,
 }
 
 /// Whose clock it is. Processes on one host share a clock, so their agreement proves nothing.

@@ -4,19 +4,21 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// Disjoint intervals of capture time in microseconds, in ascending order.
+use crate::CaptureTime;
+
+/// Disjoint intervals of capture time, in ascending order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Spans(Vec<Range<u64>>);
+pub struct Spans(Vec<Range<CaptureTime>>);
 
 impl Spans {
     /// All time before `end_us`.
-    pub fn before(end_us: u64) -> Spans {
+    pub fn before(end_us: CaptureTime) -> Spans {
         let mut spans = Spans::default();
-        spans.insert(0..end_us);
+        spans.insert(CaptureTime::ZERO..end_us);
         spans
     }
 
-    pub fn insert(&mut self, span: Range<u64>) {
+    pub fn insert(&mut self, span: Range<CaptureTime>) {
         if span.is_empty() {
             return;
         }
@@ -26,21 +28,25 @@ impl Spans {
         self.0.splice(first..last, [merged]);
     }
 
-    pub fn contains(&self, time_us: u64) -> bool {
+    pub fn contains(&self, time_us: CaptureTime) -> bool {
         self.0.iter().any(|span| span.contains(&time_us))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = Range<CaptureTime>> {
+        self.within(CaptureTime::ZERO..CaptureTime::MAX)
+    }
+
     /// The parts that lie inside `window`.
-    pub fn within(&self, window: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    pub fn within(&self, window: Range<CaptureTime>) -> impl Iterator<Item = Range<CaptureTime>> {
         self.0.iter().map(move |s| s.start.max(window.start)..s.end.min(window.end)).filter(|s| !s.is_empty())
     }
 
-    pub fn clipped(&self, window: Range<u64>) -> Spans {
+    pub fn clipped(&self, window: Range<CaptureTime>) -> Spans {
         Spans(self.within(window).collect())
     }
 
     /// Drops the intervals that end at or before `time_us`.
-    pub fn forget_before(&mut self, time_us: u64) {
+    pub fn forget_before(&mut self, time_us: CaptureTime) {
         self.0.retain(|span| span.end > time_us);
     }
 }
@@ -51,12 +57,21 @@ mod tests {
 
     #[test]
     fn touching_and_overlapping_intervals_merge() {
+        let at = CaptureTime::from_micros;
         let mut spans = Spans::default();
-        for span in [10..20, 40..50, 20..25, 0..5, 7..7, 24..41, 60..70] {
+        for span in [
+            at(10)..at(20),
+            at(40)..at(50),
+            at(20)..at(25),
+            at(0)..at(5),
+            at(7)..at(7),
+            at(24)..at(41),
+            at(60)..at(70),
+        ] {
             spans.insert(span);
         }
-        assert_eq!(spans.0, [0..5, 10..50, 60..70]);
-        assert_eq!(spans.clipped(3..60).0, [3..5, 10..50]);
-        assert!(spans.contains(10) && !spans.contains(50));
+        assert_eq!(spans.0, [at(0)..at(5), at(10)..at(50), at(60)..at(70)]);
+        assert_eq!(spans.clipped(at(3)..at(60)).0, [at(3)..at(5), at(10)..at(50)]);
+        assert!(spans.contains(at(10)) && !spans.contains(at(50)));
     }
 }

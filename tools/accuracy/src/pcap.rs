@@ -7,6 +7,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use crosstap_packet::{Frame, Marks, Packet, Parser, Segment};
+use crosstap_timing::SECOND;
 
 const ETHERNET: u16 = 1;
 
@@ -19,7 +20,8 @@ pub fn write(packets: &[Packet], path: &Path) -> Result<()> {
         let (len, wire_len) = (data.len() as u32, data.len() as u32 + packet.segment.len);
         let read = parser.parse(&Frame { time_us, link_type: ETHERNET, wire_len, data: &data });
         ensure!(read == Ok(*packet), "{packet:?} would be read as {read:?}");
-        let record = [(time_us / 1_000_000) as u32, (time_us % 1_000_000) as u32, len, wire_len];
+        let since_1970 = time_us.since_zero();
+        let record = [since_1970.as_secs() as u32, (since_1970 % SECOND).as_narrow(), len, wire_len];
         file.write_all(record.map(u32::to_le_bytes).as_flattened())?;
         file.write_all(&data)?;
     }

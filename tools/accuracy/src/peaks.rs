@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet, VecDeque};
 
 use crosstap_packet::{Flags, FlowKey, Marks, Segment};
+use crosstap_timing::SignedMicros;
 
 use crate::Feed;
 use crate::lab::Scenario;
@@ -33,13 +34,13 @@ pub fn add_to(scenario: &mut Scenario, feeds: &[Feed]) {
 
 /// One side's longest time and the other's shortest, so that the clocks' offset cancels.
 fn peak_us([low, high]: &[Vec<&Segment>; 2]) -> Option<u32> {
-    let extremes = |times: Vec<i64>| Some((*times.iter().min()?, *times.iter().max()?));
+    let extremes = |times: Vec<SignedMicros>| Some((*times.iter().min()?, *times.iter().max()?));
     let (low, high) = (extremes(side_times_us(low, high))?, extremes(side_times_us(high, low))?);
-    (low.1 + high.0).max(low.0 + high.1).try_into().ok()
+    (low.1 + high.0).max(low.0 + high.1).as_micros().try_into().ok()
 }
 
 /// The time from each segment to the pure ACK or SYN-ACK of exactly its end. Loss recovery voids all that is in flight.
-fn side_times_us(sent: &[&Segment], answers: &[&Segment]) -> Vec<i64> {
+fn side_times_us(sent: &[&Segment], answers: &[&Segment]) -> Vec<SignedMicros> {
     let span = |segment: &Segment| segment.len + u32::from(segment.flags.any(Flags::SYN | Flags::FIN));
     let is_after = |one: u32, other: u32| one.wrapping_sub(other).cast_signed() > 0;
     let (mut flight, mut next) = (VecDeque::new(), None);
@@ -60,7 +61,7 @@ fn side_times_us(sent: &[&Segment], answers: &[&Segment]) -> Vec<i64> {
         let has_sack = answer.marks.any(Marks::SACK);
         while let Some((end, sent_us)) = flight.pop_front_if(|&mut (end, _)| !is_after(end, answer.ack)) {
             if end == answer.ack && is_pure && !has_sack && !is_recovering {
-                times.push(answer.time_us.wrapping_sub(sent_us).cast_signed());
+                times.push(answer.time_us.signed_since(sent_us));
             }
         }
         is_recovering = has_sack || (acked.replace(answer.ack) == Some(answer.ack) && is_pure);

@@ -5,13 +5,14 @@ use std::fmt;
 
 use anyhow::Result;
 use crosstap_packet::{Flags, Packet, Side};
+use crosstap_timing::{MICROSECOND, MILLISECOND, Micros, SignedMicros};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::lab::{IDLE_TIMEOUT, Scenario, Score};
 use crate::{Feed, Records};
 
 /// The delay from a tap to one that is added behind it.
-const HOP_US: u64 = 1_500;
+const HOP_US: Micros = Micros::from_micros(1_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -90,7 +91,8 @@ impl Variant {
         let last = feeds.len().saturating_sub(1);
         let shifted = if twins.is_empty() { &mut feeds[last..] } else { &mut twins[..] };
         for packet in shifted.iter_mut().flat_map(|feed| &mut feed.packets) {
-            packet.segment.time_us = packet.segment.time_us.saturating_add_signed(self.offset_ms * 1_000);
+            packet.segment.time_us =
+                packet.segment.time_us.saturating_add_signed(SignedMicros::from_millis(self.offset_ms));
         }
         feeds.extend(twins);
         feeds
@@ -111,9 +113,9 @@ impl Variant {
                     let ports =
                         [Side::Low, Side::High].map(|side| u64::from(packet.key.endpoint(side).port()));
                     packet.segment.time_us += match self.change {
-                        Change::LateMirror => 1_000 * (1 + (ports[0] + ports[1]) % 49),
-                        Change::MergedMirror => 0,
-                        _ => 20,
+                        Change::LateMirror => MILLISECOND * (1 + (ports[0] + ports[1]) % 49),
+                        Change::MergedMirror => Micros::ZERO,
+                        _ => 20 * MICROSECOND,
                     };
                     packet
                 };
@@ -147,7 +149,7 @@ fn merged(packets: impl Iterator<Item = Packet>) -> Vec<Packet> {
             && is_data(segment.flags, segment.len)
             && (frame.seq.wrapping_add(frame.len), frame.ack, frame.ts_val)
                 == (segment.seq, segment.ack, segment.ts_val)
-            && segment.time_us - frame.time_us < 1_000
+            && segment.time_us - frame.time_us < MILLISECOND
         {
             frame.len += segment.len;
         } else {

@@ -15,6 +15,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::status::Status;
 use crosstap_record::Record;
 use crosstap_slice::{Sharding, Slice, SpoolError, SpoolReader};
+use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Profile, Traffic};
 use crosstap_verify::{Closings, Deadline};
 use serde::de::DeserializeOwned;
@@ -33,6 +34,11 @@ pub const NOTES: &str = "notes.jsonl";
 pub const ARRIVALS: &str = "arrivals.jsonl";
 pub const STATUSES: &str = "statuses.jsonl";
 
+/// The wall clock, as capture time. The taps of a run are live and on right clocks, so all evidence shares one time line.
+pub fn now_us() -> CaptureTime {
+    crosstap_agent::wall_us().as_capture()
+}
+
 /// What the tester did, and what that excuses. Whatever no note excuses must be perfect.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "note", rename_all = "snake_case")]
@@ -40,34 +46,34 @@ pub enum Note {
     /// The first note. The profile names its start.
     Traffic { version: u32, profile: String },
     /// `failover` says that every shard must answer taps again within the failover limit.
-    Fault { what: String, wall_us: u64, failover: bool },
+    Fault { what: String, wall_us: CaptureTime, failover: bool },
     /// The tap had no agent, or lost packets by itself.
-    TapDown { tap: String, from_us: u64, until_us: u64 },
+    TapDown { tap: String, from_us: CaptureTime, until_us: CaptureTime },
     /// The tap was stalled or cut off, and kept its packets. That excuses a gap only if it lasted for `max-lag`.
-    TapSilent { tap: String, from_us: u64, until_us: u64 },
+    TapSilent { tap: String, from_us: CaptureTime, until_us: CaptureTime },
     /// The tap ran throughout, but more than `max-lag` behind the others.
     TapTooLate { tap: String },
     /// The tap was not declared before its first counted packet. `admin add-tap` ran from `from_us` until `until_us`.
-    TapAdded { tap: String, from_us: u64, until_us: u64 },
+    TapAdded { tap: String, from_us: CaptureTime, until_us: CaptureTime },
     /// The tap was not declared after its last counted packet.
     TapRetired { tap: String },
     /// Nothing could be exported, because the sink or too many nodes were down.
-    Outage { from_us: u64, until_us: u64 },
+    Outage { from_us: CaptureTime, until_us: CaptureTime },
     /// Both copies of some shards were lost, and then abandoned.
-    StateLost { from_us: u64, until_us: u64 },
+    StateLost { from_us: CaptureTime, until_us: CaptureTime },
     /// The nodes could not carry all the traffic, and had caught up by `until_us`. Shards may be paused from `from_us` on.
-    Overload { from_us: u64, until_us: u64 },
+    Overload { from_us: CaptureTime, until_us: CaptureTime },
     /// The nodes had too little memory for the traffic.
     MemoryShort,
     /// The traffic has connections that fall silent for longer than the idle timeout, and then go on.
     ConnectionsResume,
     /// `admin set` was run. `from_us` is the capture time from which `status` says that the timeouts hold.
     Set {
-        wall_us: u64,
-        from_us: u64,
-        idle_timeout_us: Option<u64>,
-        resume_window_us: Option<u64>,
-        max_lag_us: Option<u64>,
+        wall_us: CaptureTime,
+        from_us: CaptureTime,
+        idle_timeout_us: Option<Micros>,
+        resume_window_us: Option<Micros>,
+        max_lag_us: Option<Micros>,
     },
 }
 
@@ -75,27 +81,27 @@ pub enum Note {
 pub struct Arrival {
     pub path: String,
     /// When the listing that first showed the file returned.
-    pub wall_us: u64,
+    pub wall_us: CaptureTime,
     /// When the file was written, by the store's clock.
-    pub stored_us: Option<u64>,
+    pub stored_us: Option<CaptureTime>,
     /// Set on a second line for a file that was gone or different at the end of the run.
     pub altered: bool,
 }
 
 impl Arrival {
     /// An outage of the sink also hides from the watcher what was stored just before it.
-    fn time_us(&self, notes: &[Note]) -> u64 {
+    fn time_us(&self, notes: &[Note]) -> CaptureTime {
         let hidden_from_us = notes.iter().filter_map(|note| match *note {
             Note::Outage { from_us, .. } if self.stored_us? <= from_us => Some(from_us),
             _ => None,
         });
-        hidden_from_us.fold(self.wall_us, u64::min)
+        hidden_from_us.fold(self.wall_us, Ord::min)
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
-    pub wall_us: u64,
+    pub wall_us: CaptureTime,
     pub status: Status,
 }
 
@@ -110,7 +116,7 @@ pub struct Agent {
 #[derive(Clone, Debug)]
 pub struct Spooled {
     pub tap: TapId,
-    pub step_us: u64,
+    pub step_us: CaptureTime,
     pub slice: Slice,
     /// Its spool warns that it may be in a record all the same.
     pub is_doubtful: bool,
@@ -126,9 +132,9 @@ pub struct Evidence {
     pub notes: Vec<Note>,
     pub agents: Vec<Agent>,
     /// Each with the time at which its file reached the sink.
-    pub records: Vec<(Record, u64)>,
+    pub records: Vec<(Record, CaptureTime)>,
     /// Each with its path and the time at which it reached the sink.
-    pub summaries: Vec<(String, Vec<u8>, u64)>,
+    pub summaries: Vec<(String, Vec<u8>, CaptureTime)>,
     pub closings: Closings,
     pub altered_files: Vec<String>,
     pub spooled: Vec<Spooled>,
@@ -201,17 +207,17 @@ impl Evidence {
         })
     }
 
-    pub fn step_us(&self) -> u64 {
-        self.config.batch.as_micros() as u64
+    pub fn step_us(&self) -> Micros {
+        Micros::from_duration(self.config.batch)
     }
 
     /// The `max-lag` that was last set before `time_us`.
-    pub fn max_lag_us(&self, time_us: u64) -> u64 {
+    pub fn max_lag_us(&self, time_us: CaptureTime) -> Micros {
         let set_us = self.notes.iter().rev().find_map(|note| match *note {
             Note::Set { wall_us, max_lag_us, .. } if wall_us < time_us => max_lag_us,
             _ => None,
         });
-        set_us.unwrap_or(self.config.max_lag.as_micros() as u64)
+        set_us.unwrap_or(Micros::from_duration(self.config.max_lag))
     }
 
     pub fn deadline(&self) -> Deadline {
@@ -228,7 +234,7 @@ impl Evidence {
     pub fn schedule(&self) -> Schedule {
         let Config { idle_timeout, resume_window, max_skew, .. } = self.config;
         let [idle_timeout_us, resume_window_us, max_skew_us] =
-            [idle_timeout, resume_window, max_skew].map(|duration| duration.as_micros() as u64);
+            [idle_timeout, resume_window, max_skew].map(Micros::from_duration);
         let mut schedule = Schedule::from(Rules { idle_timeout_us, resume_window_us, max_skew_us });
         for note in &self.notes {
             if let Note::Set { from_us, idle_timeout_us, resume_window_us, .. } = *note {

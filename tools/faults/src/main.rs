@@ -11,7 +11,7 @@ use crosstap_faults::check::check;
 use crosstap_faults::evidence::Evidence;
 use crosstap_faults::rig::{Programs, Rig};
 use crosstap_faults::scenarios::{self, Scenario};
-use crosstap_timing::SECOND;
+use crosstap_timing::CaptureTime;
 use crosstap_traffic::Profile;
 
 const TRAFFIC: &str = "carrier,taps=14,skew=0,pps=150k,packets=100";
@@ -56,7 +56,9 @@ fn main() -> ExitCode {
             scenarios::ALL.iter().for_each(|scenario| println!("{}", scenario.name));
             Ok(true)
         }
-        Action::Watch { dir, until } => crosstap_faults::watch::watch(&dir, until * SECOND).map(|()| true),
+        Action::Watch { dir, until } => {
+            crosstap_faults::watch::watch(&dir, CaptureTime::from_secs(until)).map(|()| true)
+        }
         Action::Check { dir } => judge(&dir),
         Action::Play { name, dir, traffic } => play(&name, &dir, &traffic),
     };

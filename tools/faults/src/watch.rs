@@ -6,21 +6,21 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
-use crosstap_agent::wall_us;
 use crosstap_config::Config;
 use crosstap_export::layout;
 use crosstap_net::AdminClient;
 use crosstap_sink::Sink;
+use crosstap_timing::{CaptureTime, Micros};
 use tokio::time::sleep;
 
-use crate::evidence::{ARRIVALS, ARRIVED, Arrival, CLUSTER, STATUSES, Sample, append_line};
+use crate::evidence::{ARRIVALS, ARRIVED, Arrival, CLUSTER, STATUSES, Sample, append_line, now_us};
 
 const SINK_POLL: Duration = Duration::from_millis(100);
 const STATUS_POLL: Duration = Duration::from_millis(500);
 
 /// Watches the cluster of `dir` until it has finished, or until `until_us`.
 #[tokio::main(flavor = "current_thread")]
-pub async fn watch(dir: &Path, until_us: u64) -> anyhow::Result<()> {
+pub async fn watch(dir: &Path, until_us: CaptureTime) -> anyhow::Result<()> {
     let config = Config::load(&dir.join(CLUSTER))?;
     let mut copier = Copier { sink: Sink::open(&config.sink)?, dir, copied: BTreeSet::new() };
     fs::File::create_new(dir.join(ARRIVALS))?;
@@ -32,12 +32,12 @@ pub async fn watch(dir: &Path, until_us: u64) -> anyhow::Result<()> {
     copier.note_altered_files().await
 }
 
-async fn sample_status(config: &Config, dir: &Path, until_us: u64) -> anyhow::Result<()> {
+async fn sample_status(config: &Config, dir: &Path, until_us: CaptureTime) -> anyhow::Result<()> {
     let admin = AdminClient::new(config)?;
-    while wall_us() < until_us {
+    while now_us() < until_us {
         if let Ok(status) = admin.status_now().await {
             let finished = status.finished;
-            append_line(&dir.join(STATUSES), &Sample { wall_us: wall_us(), status })?;
+            append_line(&dir.join(STATUSES), &Sample { wall_us: now_us(), status })?;
             if finished {
                 break;
             }
@@ -68,14 +68,16 @@ impl Copier<'_> {
     async fn copy_new_files(&mut self) -> anyhow::Result<()> {
         let mut paths = self.sink.list(layout::RECORDS).await?;
         paths.extend(self.sink.list(layout::SUMMARIES).await?);
-        let wall_us = wall_us();
+        let wall_us = now_us();
         paths.retain(|path| {
             (path.ends_with(".parquet") || path.ends_with(".summary")) && !self.copied.contains(path)
         });
         for path in paths {
             let (bytes, copy) = (self.sink.get(&path).await?, self.dir.join(ARRIVED).join(&path));
-            let stored_us =
-                Some(self.sink.modified(&path).await?.duration_since(UNIX_EPOCH)?.as_micros() as u64);
+            let stored_us = Some(
+                CaptureTime::ZERO
+                    + Micros::from_duration(self.sink.modified(&path).await?.duration_since(UNIX_EPOCH)?),
+            );
             copy.parent().map(fs::create_dir_all).transpose()?;
             fs::write(copy, bytes)?;
             self.copied.insert(path.clone());
@@ -89,7 +91,7 @@ impl Copier<'_> {
             let first = fs::read(self.dir.join(ARRIVED).join(path))?;
             if !self.sink.get(path).await.is_ok_and(|last| last == first) {
                 let arrival =
-                    Arrival { path: path.clone(), wall_us: wall_us(), stored_us: None, altered: true };
+                    Arrival { path: path.clone(), wall_us: now_us(), stored_us: None, altered: true };
                 append_line(&self.dir.join(ARRIVALS), &arrival)?;
             }
         }

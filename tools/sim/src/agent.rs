@@ -10,7 +10,7 @@ use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::messages::{Hello, NodeAddress, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, Capacity, TapBuffer};
 use crosstap_slice::Batch;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 use rand::Rng;
 
 use crate::clocks::AgentClocks;
@@ -20,36 +20,36 @@ use crate::network::Party;
 use crate::scenario::Kind;
 use crate::world::{Event, QUANTUM_US, World};
 
-const LINK_TIMEOUT_US: u64 = 5 * SECOND;
-const RECONNECT_US: u64 = 200 * MILLISECOND;
+const LINK_TIMEOUT_US: Micros = Micros::from_secs(5);
+const RECONNECT_US: Micros = Micros::from_millis(200);
 
 pub struct Agent {
     pub tap: usize,
-    pub started_us: u64,
+    pub started_us: SteadyTime,
     /// `None` once the agent has exited or was killed.
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.
     next_batch: usize,
     pub clocks: AgentClocks,
     pub finished: bool,
-    pub narrow_until_us: u64,
-    pub stalled_until_us: u64,
+    pub narrow_until_us: SteadyTime,
+    pub stalled_until_us: SteadyTime,
     /// Batches before this time lose their packets to the capture.
-    pub losing_until_us: u64,
+    pub losing_until_us: CaptureTime,
     /// By the buffer's index of the node.
     lines: Vec<Line>,
     pub pushed: Vec<Batch>,
     /// The batches that its guard kept past their end, in case the mirror had gone dark, and when it let them go.
-    pub held_us: Vec<(Range<u64>, u64)>,
+    pub held_us: Vec<(Range<CaptureTime>, CaptureTime)>,
     pub acks: Vec<Ack>,
     /// The step and shard of each slice that it still held when it stopped.
-    pub unacked: Vec<(u64, u16)>,
+    pub unacked: Vec<(CaptureTime, u16)>,
     /// Why it was turned away.
     pub rejection: Option<String>,
     /// While this is set, no node takes its calls.
     pub is_of_other_release: bool,
     /// The end of the latest step that it has discarded while it held, although the cluster had not committed it.
-    pub discarded_until_us: u64,
+    pub discarded_until_us: CaptureTime,
 }
 
 impl Agent {
@@ -62,18 +62,18 @@ impl Agent {
 }
 
 enum Line {
-    Down { retry_us: u64 },
+    Down { retry_us: SteadyTime },
     Up(Connection),
 }
 
 struct Connection {
     link: LinkId,
     peer: ProcessId,
-    heard_us: u64,
+    heard_us: SteadyTime,
     /// A narrow link is busy with a data message until then.
-    busy_until_us: u64,
-    to_node: VecDeque<(u64, ToNode)>,
-    to_tap: VecDeque<(u64, ToTap)>,
+    busy_until_us: SteadyTime,
+    to_node: VecDeque<(SteadyTime, ToNode)>,
+    to_tap: VecDeque<(SteadyTime, ToTap)>,
 }
 
 impl World<'_> {
@@ -103,7 +103,8 @@ impl World<'_> {
         if takes_over {
             buffer.hold(self.clock_id(Party::Tap(tap)).host);
         }
-        let (batches, mut next_batch, mut losing_until_us) = (&self.workload.batches[tap], 0, 0);
+        let (batches, mut next_batch, mut losing_until_us) =
+            (&self.workload.batches[tap], 0, CaptureTime::ZERO);
         let clock_us = self.capture_clock_us(tap);
         let is_late =
             self.scenario.has_fault(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
@@ -111,11 +112,16 @@ impl World<'_> {
             next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
             // As on an interface, the earlier steps are sealed at once, and the one in which it starts at that one's end.
             if takes_over {
-                (next_batch, losing_until_us) = (next_batch - 1, batches[next_batch - 1].to_us + 1);
+                (next_batch, losing_until_us) = (next_batch - 1, batches[next_batch - 1].to_us + MICROSECOND);
             }
             buffer.push(
-                Batch { from_us: 0, to_us: batches[next_batch - 1].to_us, lossy: true, ..Batch::default() },
-                self.steady(),
+                Batch {
+                    from_us: CaptureTime::ZERO,
+                    to_us: batches[next_batch - 1].to_us,
+                    lossy: true,
+                    ..Batch::default()
+                },
+                self.now_us,
             );
         }
         self.agents.push(Agent {
@@ -125,8 +131,8 @@ impl World<'_> {
             next_batch,
             clocks: self.agent_clocks(tap),
             finished: false,
-            narrow_until_us: 0,
-            stalled_until_us: 0,
+            narrow_until_us: SteadyTime::ZERO,
+            stalled_until_us: SteadyTime::ZERO,
             losing_until_us,
             lines: Vec::new(),
             pushed: Vec::new(),
@@ -135,7 +141,7 @@ impl World<'_> {
             unacked: Vec::new(),
             rejection: None,
             is_of_other_release: false,
-            discarded_until_us: 0,
+            discarded_until_us: CaptureTime::ZERO,
         });
     }
 
@@ -159,7 +165,7 @@ impl World<'_> {
     }
 
     /// Capture time as the tap has it now.
-    fn capture_clock_us(&self, tap: usize) -> u64 {
+    fn capture_clock_us(&self, tap: usize) -> CaptureTime {
         (self.capture_time_us(self.now_us)).saturating_sub(self.tap_lag_us[tap])
     }
 
@@ -177,7 +183,7 @@ impl World<'_> {
         self.links.remove(&connection.link);
         self.post(
             connection.peer,
-            0,
+            Micros::ZERO,
             Input::TapClosed { link: connection.link, by_agent: true, by_peer: true },
         );
     }
@@ -194,7 +200,7 @@ impl World<'_> {
         let agent = &mut self.agents[index];
         let mut buffer = agent.buffer.take().expect("it is running");
         let mut lines = std::mem::take(&mut agent.lines);
-        lines.resize_with(buffer.nodes().len(), || Line::Down { retry_us: 0 });
+        lines.resize_with(buffer.nodes().len(), || Line::Down { retry_us: SteadyTime::ZERO });
         for (slot, line) in lines.iter_mut().enumerate() {
             match line {
                 Line::Down { retry_us } if self.now_us >= *retry_us => {
@@ -210,7 +216,7 @@ impl World<'_> {
                 }
             }
         }
-        if buffer.may_take_over(self.steady()) {
+        if buffer.may_take_over(self.now_us) {
             buffer.take_over();
         }
         let replaced_from_us = buffer.replaced_from_us();
@@ -238,7 +244,7 @@ impl World<'_> {
         if self.agents[index].finished {
             return;
         }
-        let ((batches, has_ended), now) = (self.capture_frames(index), self.steady());
+        let ((batches, has_ended), now) = (self.capture_frames(index), self.now_us);
         let true_us = self.capture_time_us(self.now_us);
         let agent = &mut self.agents[index];
         let held = batches.iter().filter(|batch| !batch.lossy && batch.to_us + QUANTUM_US < true_us);
@@ -254,7 +260,7 @@ impl World<'_> {
 
     pub fn capture(&mut self, index: usize) {
         let tap = self.agents[index].tap;
-        let (clock_us, live, now) = (self.capture_clock_us(tap), self.scenario.is_live(tap), self.steady());
+        let (clock_us, live, now) = (self.capture_clock_us(tap), self.scenario.is_live(tap), self.now_us);
         let agent = &mut self.agents[index];
         let (buffer, batches) =
             (agent.buffer.as_mut().expect("it is running"), &self.workload.batches[agent.tap]);
@@ -288,13 +294,13 @@ impl World<'_> {
         self.last_link += 1;
         let (link, peer) = (self.last_link, self.current_process(node));
         self.links.insert(link, (index, slot));
-        self.post(peer, 0, Input::TapOpened { link, name: self.workload.tap_names[tap].clone() });
+        self.post(peer, Micros::ZERO, Input::TapOpened { link, name: self.workload.tap_names[tap].clone() });
         buffer.handle_connected(slot);
         Line::Up(Connection {
             link,
             peer,
             heard_us: self.now_us,
-            busy_until_us: 0,
+            busy_until_us: SteadyTime::ZERO,
             to_node: VecDeque::new(),
             to_tap: VecDeque::new(),
         })
@@ -321,7 +327,7 @@ impl World<'_> {
                     (self.network.delay_us(node, tap) + 2 * QUANTUM_US, self.read_clocks(tap));
                 self.agents[index].clocks.cluster.handle_clocks(slot, clocks, transit_us, now);
             }
-            buffer.handle_message(slot, message, self.steady());
+            buffer.handle_message(slot, message, self.now_us);
         }
         let is_narrow = now_us < self.agents[index].narrow_until_us;
         let (stream, inbound) = (Stream::Tap(connection.link), &self.hosts[connection.peer.node].inbound);
@@ -331,7 +337,7 @@ impl World<'_> {
             None => 64,
         };
         while connection.to_node.len() < room
-            && let Some(mut message) = buffer.poll_transmit(slot, self.steady())
+            && let Some(mut message) = buffer.poll_transmit(slot, self.now_us)
         {
             let now = self.read_clocks(tap);
             self.agents[index].clocks.cluster.stamp(&mut message, || now);
@@ -350,7 +356,7 @@ impl World<'_> {
             let message = ToNode::decode(&frame).expect("a tap's messages are well formed");
             let event =
                 Event::Post(connection.peer, Input::FromTap { link: connection.link, message }.into());
-            self.transfer(connection.peer.node, stream, frame.len() as u64, 0, event);
+            self.transfer(connection.peer.node, stream, frame.len() as u64, Micros::ZERO, event);
         }
         let was_reset = inward && self.has_died(connection.peer);
         !was_reset && now_us < connection.heard_us + LINK_TIMEOUT_US

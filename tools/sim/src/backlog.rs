@@ -1,18 +1,19 @@
 //! How the outbox drains into a sink that is narrow, slow or out of one node's reach.
 
-use crosstap_timing::SECOND;
+use crosstap_timing::{Micros, SECOND, SteadyTime};
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
 /// Exports are steady from here on.
-const STEADY_US: u64 = 30 * SECOND;
-const OUTAGE_US: u64 = 50 * SECOND;
-const OUTAGE_OVER_US: u64 = 100 * SECOND;
+const STEADY_US: SteadyTime = at(30);
+const OUTAGE_US: SteadyTime = at(50);
+const OUTAGE_OVER_US: SteadyTime = at(100);
 /// Before the traffic ends.
-const END_US: u64 = 250 * SECOND;
+const END_US: SteadyTime = at(250);
 
 fn scenario(nodes: usize, faults: Vec<Fault>) -> Scenario {
     let mut scenario = Scenario {
@@ -25,7 +26,7 @@ fn scenario(nodes: usize, faults: Vec<Fault>) -> Scenario {
     scenario
 }
 
-fn stored_bytes_at(world: &mut World, time_us: u64) -> f64 {
+fn stored_bytes_at(world: &mut World, time_us: SteadyTime) -> f64 {
     world.run_until(time_us).unwrap();
     world.sink.values().map(|(bytes, _)| bytes.len() as f64).sum()
 }
@@ -36,13 +37,19 @@ fn outbox_bytes(world: &World) -> f64 {
 
 #[test]
 fn the_outbox_takes_room_that_the_disk_has_gained_since_the_start() {
-    let outage = Fault { at_us: OUTAGE_US, for_us: OUTAGE_US, kind: Kind::SinkOutage, node: None, tap: 0 };
+    let outage = Fault {
+        at_us: OUTAGE_US,
+        for_us: OUTAGE_OVER_US - OUTAGE_US,
+        kind: Kind::SinkOutage,
+        node: None,
+        tap: 0,
+    };
     let mut scenario = scenario(1, vec![outage]);
     scenario.tuning.outbox_bytes = 1;
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
     world.run_until(STEADY_US).unwrap();
-    world.post(world.current_process(0), 0, crosstap_cluster::node::Input::OutboxRoom(u64::MAX));
+    world.post(world.current_process(0), Micros::ZERO, crosstap_cluster::node::Input::OutboxRoom(u64::MAX));
     world.run_until(OUTAGE_OVER_US).unwrap();
     assert!(world.raft.cluster.lowest_position_us() > world.capture_time_us(OUTAGE_OVER_US - 10 * SECOND));
 }
@@ -61,7 +68,7 @@ fn after_an_outage_the_outbox_shrinks_on_a_link_with_little_headroom() {
         let workload = Workload::new(&scenario);
         let world = &mut World::new(&scenario, &workload, false);
         let steady = -stored_bytes_at(world, STEADY_US) + stored_bytes_at(world, OUTAGE_US);
-        let steady = steady * SECOND as f64 / (OUTAGE_US - STEADY_US) as f64;
+        let steady = steady / (OUTAGE_US - STEADY_US).as_secs_f64();
         world.sink_link.bytes_per_second = Some(headroom * steady);
         let (before, backlog) = (stored_bytes_at(world, OUTAGE_OVER_US), outbox_bytes(world));
         let useful = (stored_bytes_at(world, END_US) - before) / world.sink_link.carried_bytes;
@@ -78,7 +85,7 @@ fn after_an_outage_the_outbox_shrinks_on_a_link_with_little_headroom() {
 
 #[test]
 fn a_backlog_is_reported_a_few_files_at_a_time_while_the_log_takes_none() {
-    const OVER_US: u64 = 200 * SECOND;
+    const OVER_US: SteadyTime = at(200);
     let outage =
         Fault { at_us: STEADY_US, for_us: OVER_US - STEADY_US, kind: Kind::SinkOutage, node: None, tap: 0 };
     let scenario = scenario(3, vec![outage]);

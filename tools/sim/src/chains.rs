@@ -4,6 +4,7 @@ use crosstap_timing::{MILLISECOND, SECOND};
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -11,7 +12,7 @@ use crate::world::World;
 fn a_long_idle_timeout_keeps_few_deltas_and_survives_failovers() {
     for seed in 0..3 {
         let kill = |(node, at_s)| Fault {
-            at_us: at_s * SECOND,
+            at_us: at(at_s),
             for_us: 5 * SECOND,
             kind: Kind::Kill,
             node: Some(node),
@@ -30,7 +31,7 @@ fn a_long_idle_timeout_keeps_few_deltas_and_survives_failovers() {
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         for second in 1..90 {
-            world.run_until(second * SECOND).unwrap();
+            world.run_until(at(second)).unwrap();
             let longest = world.raft.cluster.shards().map(|(_, shard)| shard.chain.len()).max();
             // That many are reserved in a node's memory budget.
             assert!(longest <= Some(76), "seed {seed}: {longest:?} deltas after {second} s");

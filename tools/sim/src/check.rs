@@ -11,6 +11,7 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::{Sharding, runs};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use crosstap_verify::{Closings, earlier_tries_us, early_pieces_add_up, exposure_us, is_in_reference};
 
 use crate::deadlines::{Deadlines, worst};
@@ -55,8 +56,8 @@ pub enum Violation {
     Mixed(String),
 }
 
-/// The records of each key, with the time at which each reached the sink.
-type Exported = BTreeMap<FlowKey, Vec<(Record, u64)>>;
+/// The records of each key, with the capture time at which each reached the sink.
+type Exported = BTreeMap<FlowKey, Vec<(Record, CaptureTime)>>;
 
 pub fn promises(world: &mut World) -> Result<(), Violation> {
     let (mut labels, mut arrivals) = (world.workload.labels(), Vec::new());
@@ -67,7 +68,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         let keep = |record: Record| {
             closings.add(&path, &record);
             arrivals.push(Arrival { seen_us: record.last_seen_us, at_us, changes_before });
-            exported.entry(key_of(&record)).or_default().push((record, *arrived_us));
+            exported.entry(key_of(&record)).or_default().push((record, at_us));
         };
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
     }
@@ -131,7 +132,7 @@ fn another_agent_has_every_overlap(world: &World) -> Result<(), Violation> {
                 world.agents.iter().filter(|&other| other.tap == agent.tap && !std::ptr::eq(other, agent));
             let of_step = others
                 .flat_map(|other| &other.pushed)
-                .filter(|batch| layout.floor(batch.to_us - 1) == ack.step_start_us);
+                .filter(|batch| layout.floor(batch.to_us - MICROSECOND) == ack.step_start_us);
             if !of_step.flat_map(|batch| &batch.slices).any(|slice| slice.shard == ack.slice.shard) {
                 let id = (agent.tap, ack.step_start_us, ack.slice.shard);
                 return Err(Violation::Miscounted(format!(
@@ -155,7 +156,7 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
         for (batch, slice) in
             agent.pushed.iter().flat_map(|batch| batch.slices.iter().map(move |s| (batch, s)))
         {
-            let step_us = layout.floor(batch.to_us - 1);
+            let step_us = layout.floor(batch.to_us - MICROSECOND);
             let (status, id) = (statuses.get(&(step_us, slice.shard)), (agent.tap, step_us, slice.shard));
             let (_, must, may) = slices.entry(id).or_insert((slice, false, false));
             let is_abandoned = step_us < world.abandoned_before_us;
@@ -260,7 +261,7 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
     for (key, records) in exported {
         let shard = ShardId(sharding.shard_of(key));
         let has_gap = |tap: usize| {
-            let is_near = |gap: &Range<u64>, record| overlap(gap, &exposure_us(record, &schedule));
+            let is_near = |gap: &Range<CaptureTime>, record| overlap(gap, &exposure_us(record, &schedule));
             gaps.iter().any(|Gap { tap: of, span_us, .. }| {
                 *of == tap && records.iter().any(|(record, _)| is_near(span_us, record))
             })
@@ -269,12 +270,12 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
         let names_a_healthy_tap = of_key().any(|record| {
             record.missing_taps.iter().any(|&tap| !has_gap(tap.into()) && !early.may_name(tap, record))
         });
-        let lacks_cause = |(record, arrived_us): &(Record, u64), reason| match reason {
+        let lacks_cause = |(record, arrived_us): &(Record, CaptureTime), reason| match reason {
             PartialReason::AfterGap => {
                 let tries_us = earlier_tries_us(record, &schedule);
                 !gaps.iter().any(|gap| overlap(&gap.span_us, &tries_us))
                     && !world.pauses.touch(shard, &tries_us)
-                    && world.abandoned_before_us == 0
+                    && world.abandoned_before_us == CaptureTime::ZERO
                     && world.bug.is_none()
             }
             PartialReason::TapGap | PartialReason::EarlierTapGap => {
@@ -282,10 +283,10 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
             }
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
             PartialReason::TapBehind => {
-                names_a_healthy_tap || !early.has_cause(record, world.capture_time_us(*arrived_us), of_key())
+                names_a_healthy_tap || !early.has_cause(record, *arrived_us, of_key())
             }
             PartialReason::StateLost => {
-                world.abandoned_before_us == 0
+                world.abandoned_before_us == CaptureTime::ZERO
                     && world.bug.is_none()
                     && !of_key().any(|record| world.pauses.touch(shard, &exposure_us(record, &schedule)))
             }
@@ -320,7 +321,7 @@ fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Viola
 
 fn records_are_on_time(world: &mut World, exported: &Exported) -> Result<(), Violation> {
     let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
-    let (deadline, mut worst_us, mut violations) = (world.deadline(), 0, Vec::new());
+    let (deadline, mut worst_us, mut violations) = (world.deadline(), Micros::ZERO, Vec::new());
     for (record, arrived_us) in exported.values().flatten() {
         match deadlines.delay_us(record.last_seen_us, deadline.allowed_us(record.last_seen_us), *arrived_us) {
             Ok(delay_us) => worst_us = worst_us.max(delay_us),

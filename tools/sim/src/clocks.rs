@@ -4,7 +4,7 @@ use crosstap_packet::Frame;
 use crosstap_protocol::clock::{ClockGuard, ClockId, ClusterClock, Guarded, Now};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_slice::{Batch, Sharding};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};
 
 use crate::Violation;
 use crate::network::Party;
@@ -12,20 +12,20 @@ use crate::workload::HASH_KEY;
 use crate::world::{TRAFFIC_STARTS_US, World};
 
 /// A tap is declared from up to 5 s ahead, and the cluster's time may go there.
-const AHEAD_US: u64 = 6 * SECOND;
+const AHEAD_US: Micros = Micros::from_secs(6);
 
 /// By now every tap has started, and has received the others' clocks.
-const ALL_HEARD_US: u64 = TRAFFIC_STARTS_US + 2 * SECOND;
+const ALL_HEARD_US: SteadyTime = TRAFFIC_STARTS_US.plus(Micros::from_secs(2));
 
 /// An agent's clocks. Its frames pass the guard only in scenarios with a wrong clock.
 pub struct AgentClocks {
     pub cluster: ClusterClock,
     guard: Option<ClockGuard>,
     /// The true time from which the agent has frames, and the index of the next.
-    began_us: u64,
+    began_us: CaptureTime,
     next_frame: usize,
     /// When the guard last dropped a packet.
-    dropped_us: Option<u64>,
+    dropped_us: Option<SteadyTime>,
 }
 
 impl World<'_> {
@@ -37,15 +37,17 @@ impl World<'_> {
         }
     }
 
-    fn error_us(&self, party: Party, at_us: u64) -> i64 {
+    fn error_us(&self, party: Party, at_us: SteadyTime) -> SignedMicros {
         let wrong = self.scenario.wrong_clock.as_ref().filter(|wrong| wrong.host == self.host_of(party));
-        wrong.filter(|wrong| wrong.span_us.contains(&at_us)).map_or(0, |wrong| wrong.error_us)
+        wrong
+            .filter(|wrong| wrong.span_us.contains(&at_us))
+            .map_or(SignedMicros::ZERO, |wrong| wrong.error_us)
     }
 
     pub fn read_clocks(&self, party: Party) -> Now {
         let true_us = self.capture_time_us(self.now_us) + self.scenario.replay_age_us;
-        let wall_us = true_us.saturating_add_signed(self.error_us(party, self.now_us));
-        Now { steady: self.steady(), uptime_us: self.now_us, wall_us }
+        let wall_us = true_us.as_wall().saturating_add_signed(self.error_us(party, self.now_us));
+        Now { steady: self.now_us, uptime_us: self.now_us.since_zero(), wall_us }
     }
 
     /// For a process that starts now.
@@ -54,7 +56,7 @@ impl World<'_> {
             Party::Node(node) => 2 * node,
             Party::Tap(tap) => 2 * tap + 1,
         };
-        ClockId { host: self.host_of(party) as u64, process: self.now_us << 16 | number as u64 }
+        ClockId { host: self.host_of(party) as u64, process: self.now_us.as_micros() << 16 | number as u64 }
     }
 
     pub fn agent_clocks(&self, tap: usize) -> AgentClocks {
@@ -76,8 +78,8 @@ impl World<'_> {
     pub fn capture_frames(&mut self, index: usize) -> (Vec<Batch>, bool) {
         let (tap, layout, workload) = (self.agents[index].tap, self.scenario.layout, self.workload);
         let (now, true_us) = (self.read_clocks(Party::Tap(tap)), self.capture_time_us(self.now_us));
-        let stamp_us = |time_us: u64| {
-            time_us.saturating_add_signed(self.error_us(Party::Tap(tap), time_us + self.now_us - true_us))
+        let stamp_us = |time_us: CaptureTime| {
+            time_us.saturating_add_signed(self.error_us(Party::Tap(tap), self.now_us - (true_us - time_us)))
         };
         let clocks = &self.agents[index].clocks;
         let due =
@@ -94,7 +96,7 @@ impl World<'_> {
         });
         guard.handle_clocks(reading);
         due.iter().for_each(|frame| guard.push(frame, false));
-        guard.advance(now.wall_us);
+        guard.advance(now.wall_us.as_capture());
         clocks.next_frame += due.len();
         if guard.skew_us().is_some() {
             clocks.dropped_us = Some(self.now_us);
@@ -112,9 +114,11 @@ impl World<'_> {
         }
         let cluster = &self.raft.cluster;
         let reach_us =
-            cluster.taps.iter().map(|tap| tap.given_up_us).fold(cluster.highest_position_us(), u64::max);
-        match reach_us.checked_sub(self.capture_time_us(self.now_us)) {
-            Some(ahead_us) if ahead_us > AHEAD_US => Err(Violation::RanAway(format!("by {ahead_us} us"))),
+            cluster.taps.iter().map(|tap| tap.given_up_us).fold(cluster.highest_position_us(), Ord::max);
+        match reach_us.checked_since(self.capture_time_us(self.now_us)) {
+            Some(ahead_us) if ahead_us > AHEAD_US => {
+                Err(Violation::RanAway(format!("by {} us", ahead_us.as_micros())))
+            }
             _ => Ok(()),
         }
     }
@@ -123,25 +127,31 @@ impl World<'_> {
     pub fn only_wrong_clocks_cost_packets(&self) -> Result<(), Violation> {
         let Some(wrong) = &self.scenario.wrong_clock else { return Ok(()) };
         // Until a third host is heard, a new cluster cannot tell that it is the earlier of two that is wrong.
-        let is_tied = self.scenario.nodes <= 2 && wrong.span_us.start == 0 && wrong.error_us < 0;
-        let from_us = if is_tied { self.capture_time_us(ALL_HEARD_US) } else { 0 };
+        let is_tied = self.scenario.nodes <= 2
+            && wrong.span_us.start == SteadyTime::ZERO
+            && wrong.error_us < SignedMicros::ZERO;
+        let from_us = if is_tied { self.capture_time_us(ALL_HEARD_US) } else { CaptureTime::ZERO };
         for agent in &self.agents {
             let is_healthy = wrong.tap_hosts[agent.tap] != wrong.host;
             let excused_us = match (is_healthy, is_tied) {
                 (true, true) => ALL_HEARD_US,
-                (true, false) => 0,
-                (false, _) if self.scenario.misleads_a_tap() => u64::MAX,
+                (true, false) => SteadyTime::ZERO,
+                (false, _) if self.scenario.misleads_a_tap() => SteadyTime::MAX,
                 (false, _) => wrong.span_us.end.saturating_add(SECOND).max(ALL_HEARD_US),
             };
             if let Some(at_us) = agent.clocks.dropped_us.filter(|&at_us| at_us > excused_us) {
-                return Err(Violation::NeedlesslyLost(format!("tap {} dropped at {at_us} us", agent.tap)));
+                return Err(Violation::NeedlesslyLost(format!(
+                    "tap {} dropped at {} us",
+                    agent.tap,
+                    at_us.as_micros()
+                )));
             }
             if let Some(ack) = agent
                 .acks
                 .iter()
                 .find(|a| is_healthy && a.step_start_us >= from_us && a.status != AckStatus::Counted)
             {
-                let (tap, status, step_us) = (agent.tap, ack.status, ack.step_start_us);
+                let (tap, status, step_us) = (agent.tap, ack.status, ack.step_start_us.as_micros());
                 return Err(Violation::NeedlesslyLost(format!("tap {tap}: {status:?} at {step_us}")));
             }
         }

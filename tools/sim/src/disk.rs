@@ -6,7 +6,7 @@ use bytes::Bytes;
 use crosstap_cluster::node::{Input, PackId, RequestId};
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::ObjectKey;
-use crosstap_timing::SECOND;
+use crosstap_timing::{Micros, SECOND};
 
 use crate::host::ProcessId;
 use crate::links::Stream;
@@ -14,9 +14,9 @@ use crate::network::Party;
 use crate::world::{Event, World};
 
 /// When a store's link counts as dead.
-const STORE_TIMEOUT_US: u64 = 5 * SECOND;
+const STORE_TIMEOUT_US: Micros = Micros::from_secs(5);
 /// TCP sends again what a cut has dropped after this time, and then waits twice as long each time.
-const RESEND_US: u64 = SECOND / 4;
+const RESEND_US: Micros = Micros::from_millis(250);
 
 /// Holds only what is synced. A write that is under way dies with its process.
 #[derive(Default)]
@@ -24,7 +24,7 @@ pub struct Disk {
     pub packs: BTreeMap<PackId, Vec<Object>>,
     /// The slices that were being analysed when a shard panicked.
     pub kept: BTreeMap<String, Bytes>,
-    pub delay_us: u64,
+    pub delay_us: Micros,
     pub full: bool,
 }
 
@@ -35,7 +35,7 @@ pub struct Call {
     pub from: ProcessId,
     pub to: ProcessId,
     /// For how long cuts have held a store or its answer up.
-    pub held_us: u64,
+    pub held_us: Micros,
 }
 
 impl World<'_> {
@@ -45,7 +45,7 @@ impl World<'_> {
         }
         let failure = Input::Stored { request: call.request, synced: false };
         let full = self.hosts[call.to.node].disk.full;
-        if let Some(wait_us) = self.obstacle_us(call, STORE_TIMEOUT_US).or(full.then_some(0)) {
+        if let Some(wait_us) = self.obstacle_us(call, STORE_TIMEOUT_US).or(full.then_some(Micros::ZERO)) {
             return self.post(call.from, wait_us, failure);
         }
         let host = &mut self.hosts[call.to.node];
@@ -67,7 +67,7 @@ impl World<'_> {
         if !self.network.reaches(from, to) {
             return self.resend(call, Event::AnswerStore);
         }
-        let is_reset = call.held_us > 0 && self.has_died(call.to);
+        let is_reset = call.held_us > Micros::ZERO && self.has_died(call.to);
         let answer = Input::Stored { request: call.request, synced: !is_reset };
         self.post(call.from, self.network.delay_us(from, to), answer);
     }
@@ -99,20 +99,20 @@ impl World<'_> {
         }
         damaged
             .into_iter()
-            .for_each(|pack| self.post(call.to, 0, Input::Damaged { pack, object_id: key.id }));
+            .for_each(|pack| self.post(call.to, Micros::ZERO, Input::Damaged { pack, object_id: key.id }));
         self.reply(call, Input::Fetched { request, object }, failure, timeout_us);
     }
 
     /// How long the caller waits for its failure, if the call cannot be served.
-    fn obstacle_us(&self, call: Call, timeout_us: u64) -> Option<u64> {
+    fn obstacle_us(&self, call: Call, timeout_us: Micros) -> Option<Micros> {
         let host = &self.hosts[call.to.node];
         if !self.network.calls(call.from.node, call.to.node) || self.now_us < host.paused_until_us {
             return Some(timeout_us);
         }
-        (!host.powered || self.has_died(call.to)).then_some(0)
+        (!host.powered || self.has_died(call.to)).then_some(Micros::ZERO)
     }
 
-    fn reply(&mut self, call: Call, success: Input, failure: Input, timeout_us: u64) {
+    fn reply(&mut self, call: Call, success: Input, failure: Input, timeout_us: Micros) {
         let (from, to) = (Party::Node(call.to.node), Party::Node(call.from.node));
         let delay_us = self.network.delay_us(from, to);
         match &success {

@@ -1,6 +1,6 @@
 //! When a scenario's faults make a tap hold the cluster up, and so allow records to be exported early.
 
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros};
 use crosstap_verify::{EarlyExports, Wait};
 
 use crate::gaps::{UNCOMMITTED_US, possible_gaps};
@@ -9,7 +9,7 @@ use crate::silence::RECONNECT_US;
 use crate::world::World;
 
 /// How long after a wait records can still be exported early because of it, unless faults overlap.
-const CATCH_UP_US: u64 = 12 * SECOND;
+const CATCH_UP_US: Micros = Micros::from_secs(12);
 
 impl World<'_> {
     pub fn early_exports(&self) -> EarlyExports {
@@ -33,11 +33,11 @@ impl World<'_> {
             .filter(|_| self.pauses.are_allowed)
             .map(|tap| (tap, self.workload.start_us..self.workload.end_us));
         let waits = silences.chain(slowed).chain(overloaded).chain(away.map(|gap| (gap.tap, gap.span_us)));
-        let lag_us = self.tap_lag_us.iter().max().copied().unwrap_or(0);
-        let wait = |(tap, span_us): (usize, std::ops::Range<u64>)| Wait {
+        let lag_us = self.tap_lag_us.iter().max().copied().unwrap_or(Micros::ZERO);
+        let wait = |(tap, span_us): (usize, std::ops::Range<CaptureTime>)| Wait {
             tap: tap as _,
             backlog_us: match self.scenario.storm {
-                true => 0..u64::MAX,
+                true => CaptureTime::ZERO..CaptureTime::MAX,
                 false => span_us.start.saturating_sub(lag_us + UNCOMMITTED_US)..span_us.end + CATCH_UP_US,
             },
             span_us,

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use crosstap_cluster::state::ClusterState;
 use crosstap_cluster::worker::{Job, Task, Workers};
 use crosstap_protocol::ids::{Content, ObjectId, ShardId};
+use crosstap_timing::{CaptureTime, Micros};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct End {
     /// The shard had analysed all steps before this.
-    pub position_us: u64,
-    pub at_us: u64,
+    pub position_us: CaptureTime,
+    pub at_us: CaptureTime,
 }
 
 #[derive(Default)]
@@ -27,7 +28,7 @@ pub struct Ends {
 #[derive(Default)]
 pub struct WorkersEnds {
     /// Where the input ends, while all taps that the workers know have ended.
-    known_us: Option<u64>,
+    known_us: Option<CaptureTime>,
     /// A shard may have gone past that with the slices of a tap that has been retired since, and then ends where it stands.
     has_retired_tap: bool,
     reached: BTreeMap<ShardId, BTreeSet<End>>,
@@ -50,7 +51,8 @@ impl WorkersEnds {
     pub fn note_job(&mut self, job: &Job, ends: &mut Ends) {
         match job {
             Job::Taps { taps, .. } => {
-                self.known_us = taps.iter().try_fold(0, |end_us, tap| Some(tap.until_us?.max(end_us)));
+                self.known_us =
+                    taps.iter().try_fold(CaptureTime::ZERO, |end_us, tap| Some(tap.until_us?.max(end_us)));
                 self.has_retired_tap = taps.iter().any(|tap| tap.retired);
             }
             Job::Reset { .. } => self.reached.clear(),
@@ -63,7 +65,7 @@ impl WorkersEnds {
     }
 
     /// Takes the next task. A shard that ends while its workers know of a running tap is not noted, and so differs from the reference.
-    pub fn next_task(&mut self, worker: &mut Workers, step_us: u64) -> Option<Task> {
+    pub fn next_task(&mut self, worker: &mut Workers, step_us: Micros) -> Option<Task> {
         let Some(known_us) = self.known_us else { return worker.next_task() };
         let before: BTreeMap<_, _> = worker.ended_shards().collect();
         let task = worker.next_task();
@@ -83,6 +85,7 @@ mod tests {
 
     use super::*;
     use crate::scenario::Kind;
+    use crate::time::at;
     use crate::workload::Workload;
     use crate::world::World;
     use crate::{Scenario, Violation, check};
@@ -90,7 +93,7 @@ mod tests {
     #[test]
     fn records_that_were_closed_at_an_end_which_their_shard_never_reached_are_wrong() {
         let mut scenario = Scenario::from_seed(1_860_614);
-        scenario.faults.retain(|fault| fault.at_us < 21 * SECOND);
+        scenario.faults.retain(|fault| fault.at_us < at(21));
         // A tap stays retired until the others have long finished, so every shard reaches that first end.
         let retirement = scenario.faults.iter_mut().find(|fault| fault.kind == Kind::TapRetired);
         retirement.unwrap().for_us = 25 * SECOND;

@@ -2,11 +2,12 @@
 
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::{NodeId, ShardId};
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use rand::Rng;
 
 use crate::network::{Cut, Party};
 use crate::scenario::{Fault, Kind};
+use crate::time::RandomTimes;
 use crate::world::{Event, World};
 
 impl World<'_> {
@@ -27,7 +28,9 @@ impl World<'_> {
         match fault.kind {
             Kind::Kill => self.kill(node),
             Kind::Pause => self.hosts[node].paused_until_us = until_us,
-            Kind::SlowDisk => self.hosts[node].disk.delay_us = self.rng.random_range(SECOND / 2..4 * SECOND),
+            Kind::SlowDisk => {
+                self.hosts[node].disk.delay_us = self.rng.random_duration(SECOND / 2..4 * SECOND)
+            }
             Kind::FullDisk => self.hosts[node].disk.full = true,
             Kind::EmptyDisk => {
                 self.kill(node);
@@ -72,7 +75,7 @@ impl World<'_> {
             Kind::TapBreaks => self.agents[agent].break_off(),
             Kind::TapEndsAndDies => {
                 self.agents[agent].break_off();
-                fault.for_us = self.rng.random_range(0..100 * MILLISECOND);
+                fault.for_us = self.rng.random_duration(Micros::ZERO..100 * MILLISECOND);
             }
             Kind::TapNarrow => self.agents[agent].narrow_until_us = until_us,
             Kind::BothCopiesLost => {
@@ -112,7 +115,7 @@ impl World<'_> {
             Kind::Kill | Kind::EmptyDisk | Kind::RolledBackDisk | Kind::TapAndNodeDie => {
                 self.hosts[node].powered = true
             }
-            Kind::SlowDisk => self.hosts[node].disk.delay_us = 0,
+            Kind::SlowDisk => self.hosts[node].disk.delay_us = Micros::ZERO,
             Kind::FullDisk => self.hosts[node].disk.full = false,
             Kind::PowerCut => self.hosts.iter_mut().for_each(|host| host.powered = true),
             Kind::TapRetired if self.others_feed(fault.tap) => {

@@ -4,33 +4,33 @@ use std::ops::Range;
 
 use crosstap_cluster::state::Tap;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SECOND, SteadyTime};
 
 use crate::Violation;
 use crate::agent::Agent;
 use crate::scenario::{Fault, Kind};
 use crate::silence::RECONNECT_US;
+use crate::time::{FOR_EVER, NEVER, at};
 use crate::world::{QUANTUM_US, World};
 
 /// How much of what a tap has sent may not be committed yet, and so be needed from it again.
-pub const UNCOMMITTED_US: u64 = 4 * SECOND;
+pub const UNCOMMITTED_US: Micros = Micros::from_secs(4);
 
 pub struct Gap {
     pub tap: usize,
-    /// In capture time.
-    pub span_us: Range<u64>,
+    pub span_us: Range<CaptureTime>,
     /// From when, on the simulation's clock, its cause is also one to give up on the tap.
-    pub give_up_from_us: Option<u64>,
+    pub give_up_from_us: Option<SteadyTime>,
 }
 
 /// The cluster state has come to go on without a tap before `before_us` of capture time.
 #[derive(Debug)]
 pub struct GiveUp {
     tap: usize,
-    pub at_us: u64,
-    before_us: u64,
+    pub at_us: SteadyTime,
+    before_us: CaptureTime,
     /// When the tap's feed was registered. A new agent cannot be heard before that, which takes a leader.
-    registered_us: u64,
+    registered_us: SteadyTime,
 }
 
 impl World<'_> {
@@ -77,9 +77,9 @@ pub fn every_give_up_has_a_cause(world: &World, gaps: &[Gap]) -> Result<(), Viol
 pub fn possible_gaps(world: &World) -> Vec<Gap> {
     let scenario = world.scenario;
     let silences = world.silences();
-    let around = |tap: usize, mut span_us: Range<u64>, give_up_from_us| {
+    let around = |tap: usize, mut span_us: Range<SteadyTime>, give_up_from_us| {
         // A tap that was given up on is back only when it is heard, which it cannot be while no node runs.
-        let audible_us = |from_us: u64| {
+        let audible_us = |from_us: SteadyTime| {
             let blackout_us =
                 world.blackouts_us.iter().find(|us| overlap(us, &(from_us..from_us + RECONNECT_US)));
             blackout_us.map_or(from_us, |blackout_us| blackout_us.end)
@@ -90,11 +90,14 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
             }
         }
         // Slices that were not yet committed may be lost with the tap, and it may have been late.
-        let lag_us = world.tap_lag_us.iter().max().copied().unwrap_or(0);
-        let from_us =
-            if scenario.storm { 0 } else { world.capture_time_us(span_us.start) - lag_us - UNCOMMITTED_US };
+        let lag_us = world.tap_lag_us.iter().max().copied().unwrap_or(Micros::ZERO);
+        let from_us = if scenario.storm {
+            CaptureTime::ZERO
+        } else {
+            world.capture_time_us(span_us.start) - lag_us - UNCOMMITTED_US
+        };
         // A fault ends with the next quantum, and a new agent's gap with the batch that it starts in.
-        let until_us = world.capture_time_us(span_us.end.next_multiple_of(QUANTUM_US)) + 2 * SECOND;
+        let until_us = world.capture_time_us(span_us.end.ceil(QUANTUM_US)) + 2 * SECOND;
         Gap { tap, span_us: from_us..until_us, give_up_from_us }
     };
     let mut gaps = Vec::new();
@@ -104,37 +107,37 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
             gaps.push(around(fault.tap, fault.at_us..fault.at_us + fault.for_us, give_up_from_us));
         }
         let taps = (0..scenario.taps).filter(|&tap| tap == fault.tap || fault.kind == Kind::AllTapsDie);
-        let give_up_from_us = Some(if fault.kind == Kind::TapAbsent { 0 } else { fault.at_us });
+        let give_up_from_us = Some(if fault.kind == Kind::TapAbsent { at(0) } else { fault.at_us });
         gaps.extend(
             taps.filter_map(|tap| Some(Gap { tap, span_us: gap_of_fate(world, fault)?, give_up_from_us })),
         );
     }
     gaps.extend(scenario.recorded_tap.map(|tap| Gap {
         tap,
-        span_us: 0..u64::MAX / 2,
-        give_up_from_us: Some(0),
+        span_us: CaptureTime::ZERO..NEVER,
+        give_up_from_us: Some(SteadyTime::ZERO),
     }));
     let too_long = silences.iter().filter(|silence| silence.too_long_us.is_some());
     gaps.extend(too_long.map(|silence| around(silence.tap, silence.span_us.clone(), silence.too_long_us)));
     gaps.extend(world.agents.iter().flat_map(|agent| {
         gaps_of_overflow(agent).map(|span_us| Gap { tap: agent.tap, span_us, give_up_from_us: None })
     }));
-    let discarders = world.agents.iter().filter(|agent| agent.discarded_until_us > 0);
+    let discarders = world.agents.iter().filter(|agent| agent.discarded_until_us > CaptureTime::ZERO);
     gaps.extend(discarders.map(|agent| Gap {
         tap: agent.tap,
-        span_us: 0..agent.discarded_until_us,
+        span_us: CaptureTime::ZERO..agent.discarded_until_us,
         give_up_from_us: None,
     }));
     gaps
 }
 
-fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
+fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<CaptureTime>> {
     let scenario = world.scenario;
     let after_us = match fault.kind {
-        Kind::TapAbsent => return Some(0..u64::MAX / 2),
-        Kind::TapDies | Kind::AllTapsDie | Kind::TapEndsAndDies => u64::MAX / 2,
+        Kind::TapAbsent => return Some(CaptureTime::ZERO..NEVER),
+        Kind::TapDies | Kind::AllTapsDie | Kind::TapEndsAndDies => FOR_EVER,
         // No new agent starts once the other traffic has ended.
-        Kind::TapBreaks if fault.at_us + fault.for_us > 80 * SECOND => u64::MAX / 2,
+        Kind::TapBreaks if fault.at_us + fault.for_us > at(80) => FOR_EVER,
         Kind::TapBreaks | Kind::TapRetired | Kind::TapAdded => fault.for_us + 8 * SECOND,
         // A tap on a narrow link falls behind by half of the time that passes.
         Kind::TapNarrow
@@ -146,7 +149,7 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
     };
     // Recorded traffic and storms tie capture time only loosely to the clock.
     if scenario.storm || !scenario.live {
-        return Some(0..u64::MAX / 2);
+        return Some(CaptureTime::ZERO..NEVER);
     }
     let (at_us, step_us) = (world.capture_time_us(fault.at_us), scenario.layout.step_us);
     let slack_us = step_us + step_us.min(SECOND / 4);
@@ -154,14 +157,14 @@ fn gap_of_fate(world: &World, fault: &Fault) -> Option<Range<u64>> {
 }
 
 /// A dropped slice leaves a gap that reaches to the next slice of its shard.
-fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<u64>> {
+fn gaps_of_overflow(agent: &Agent) -> impl Iterator<Item = Range<CaptureTime>> {
     agent.acks.iter().filter(|ack| ack.status == AckStatus::Dropped).map(|dropped| {
         let mut later = agent.pushed.iter().filter(|batch| batch.from_us > dropped.step_start_us);
         let next = later.find(|batch| batch.slices.iter().any(|slice| slice.shard == dropped.slice.shard));
-        dropped.step_start_us..next.map_or(u64::MAX / 2, |batch| batch.to_us)
+        dropped.step_start_us..next.map_or(NEVER, |batch| batch.to_us)
     })
 }
 
-pub fn overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
+pub fn overlap<T: Ord>(a: &Range<T>, b: &Range<T>) -> bool {
     a.start < b.end && b.start < a.end
 }

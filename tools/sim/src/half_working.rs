@@ -5,17 +5,18 @@
 use std::collections::BTreeSet;
 
 use crosstap_protocol::status::TapState;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, Micros, SECOND, SteadyTime};
 
 use crate::check;
 use crate::network::Cut;
 use crate::scenario::Scenario;
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
-const FAULT_US: u64 = 30 * SECOND;
+const FAULT_US: SteadyTime = at(30);
 /// Long enough for a node that has stalled to be tried again.
-const END_US: u64 = FAULT_US + 50 * SECOND;
+const END_US: SteadyTime = FAULT_US.plus(Micros::from_secs(50));
 
 /// `fault` acts on the node that it is given until `END_US`, and returns the nodes that it has hit. That node is the
 /// leader, then another voter, then a node without a vote.
@@ -34,7 +35,7 @@ fn play(fault: impl Fn(&mut World, usize) -> Vec<usize>) {
         let hit = BTreeSet::from_iter(fault(world, node));
         world.run_until(END_US).unwrap();
         world.network.cuts.clear();
-        world.hosts[node].disk.delay_us = 0;
+        world.hosts[node].disk.delay_us = Micros::ZERO;
         world.run().unwrap();
 
         let (case, cluster) =
@@ -128,7 +129,7 @@ fn a_tap_that_most_nodes_go_on_without_is_missing_to_the_leader_that_hears_it() 
     let scenario = Scenario { profile, ..Scenario::calm(1, 3, 3, 6) };
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
-    world.run_until(20 * SECOND).unwrap();
+    world.run_until(at(20)).unwrap();
     let leader = world.raft.leader.unwrap();
     world.network.cuts.extend((0..3).filter(|&node| node != leader).map(|node| Cut::NodeFromTap(node, 0)));
     let states_at = |world: &mut World, time_us| {
@@ -136,9 +137,9 @@ fn a_tap_that_most_nodes_go_on_without_is_missing_to_the_leader_that_hears_it() 
         let statuses = world.hosts[..3].iter().map(|host| host.process.as_ref().unwrap().node.status());
         Vec::from_iter(statuses.map(|status| (status.taps[0].state, status.taps[1].state)))
     };
-    for time_us in (50 * SECOND..60 * SECOND).step_by(330_000) {
-        assert_eq!(states_at(world, time_us), [(TapState::Missing, TapState::Live); 3], "{time_us}");
+    for time_us in at(50).steps_until(at(60), 330 * MILLISECOND) {
+        assert_eq!(states_at(world, time_us), [(TapState::Missing, TapState::Live); 3], "{time_us:?}");
     }
     world.network.cuts.clear();
-    assert_eq!(states_at(world, 70 * SECOND), [(TapState::Live, TapState::Live); 3]);
+    assert_eq!(states_at(world, at(70)), [(TapState::Live, TapState::Live); 3]);
 }

@@ -10,7 +10,7 @@ use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::ToNode;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::MILLISECOND;
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SteadyTime};
 use rand::Rng;
 
 use crate::disk::{Call, Disk, is_intact};
@@ -19,14 +19,15 @@ use crate::marks::FIRST_SINK;
 use crate::network::Party;
 use crate::processor::{Speed, Threads};
 use crate::sink::Upload;
+use crate::time::RandomTimes;
 use crate::world::{Event, World};
 
-const TICK_US: u64 = 50 * MILLISECOND;
+const TICK_US: Micros = Micros::from_millis(50);
 
 #[derive(Default)]
 pub struct Host {
     pub powered: bool,
-    pub paused_until_us: u64,
+    pub paused_until_us: SteadyTime,
     /// Counts the processes, so that nothing meant for one reaches the next.
     pub life: u64,
     pub process: Option<Process>,
@@ -43,19 +44,19 @@ pub struct Process {
     pub node: Node,
     clock: HostClock,
     workers: Threads,
-    inbox: BTreeMap<(u64, u64), Input>,
+    inbox: BTreeMap<(SteadyTime, u64), Input>,
     posted: u64,
-    next_tick_us: u64,
+    next_tick_us: SteadyTime,
     pub next_pack: PackId,
     pub state_version: u64,
-    pub state_due_us: u64,
+    pub state_due_us: SteadyTime,
     pub leader: Option<usize>,
-    pub leader_heard_us: u64,
+    pub leader_heard_us: SteadyTime,
     pub sink: Option<SinkUse>,
 }
 
 impl Process {
-    pub fn post(&mut self, at_us: u64, input: Input) {
+    pub fn post(&mut self, at_us: SteadyTime, input: Input) {
         self.posted += 1;
         self.inbox.insert((at_us, self.posted), input);
     }
@@ -68,7 +69,7 @@ pub enum Bug {
     /// One shard's slices from this capture time on, once the tracker has taken them in.
     InSlices {
         shard: ShardId,
-        from_us: u64,
+        from_us: CaptureTime,
     },
     /// Every record, since the workers are not told the taps' names.
     InRecords,
@@ -76,7 +77,7 @@ pub enum Bug {
 }
 
 impl Bug {
-    fn strike(bug: Option<Bug>, analysed: ShardId, step_us: u64) {
+    fn strike(bug: Option<Bug>, analysed: ShardId, step_us: CaptureTime) {
         if let Some(Bug::InSlices { shard, from_us }) = bug {
             assert!(analysed != shard || step_us < from_us, "a planted bug");
         }
@@ -101,7 +102,8 @@ impl World<'_> {
 
     pub fn kill(&mut self, node: usize) {
         let host = &mut self.hosts[node];
-        (host.powered, host.process, host.life, host.paused_until_us) = (false, None, host.life + 1, 0);
+        (host.powered, host.process, host.life, host.paused_until_us) =
+            (false, None, host.life + 1, SteadyTime::ZERO);
     }
 
     pub fn step_host(&mut self, node: usize) {
@@ -154,7 +156,7 @@ impl World<'_> {
             return;
         }
         let clock = HostClock::new(self.clock_id(Party::Node(node)), self.read_clocks(Party::Node(node)));
-        let steady = self.steady();
+
         let host = &mut self.hosts[node];
         let mut process = Process {
             workers: Threads::new(&cluster, &tuning),
@@ -165,16 +167,16 @@ impl World<'_> {
                 tuning,
                 Default::default(),
                 self.rng.random(),
-                steady,
+                now_us,
             ),
             clock,
             inbox: BTreeMap::new(),
             posted: 0,
-            next_tick_us: 0,
+            next_tick_us: SteadyTime::ZERO,
             next_pack: host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
             state_due_us: now_us,
             leader: None,
-            leader_heard_us: 0,
+            leader_heard_us: SteadyTime::ZERO,
             sink: None,
         };
         let configured = self.places.configured.get(&node).map_or(FIRST_SINK, String::as_str);
@@ -188,8 +190,12 @@ impl World<'_> {
 
     fn carry_out(&mut self, node: usize, output: Output) {
         let (me, from) = (Party::Node(node), self.current_process(node));
-        let call =
-            |request, to: NodeId| Call { request, from, to: self.current_process(to.index()), held_us: 0 };
+        let call = |request, to: NodeId| Call {
+            request,
+            from,
+            to: self.current_process(to.index()),
+            held_us: Micros::ZERO,
+        };
         match output {
             Output::ToWorker(mut job) => {
                 if let (Some(Bug::InRecords), Job::Taps { labels, .. }) = (self.bug, &mut job) {
@@ -228,7 +234,7 @@ impl World<'_> {
             Output::Store { request, node: to, objects } => {
                 let call = call(request, to);
                 let delay_us = self.hosts[call.to.node].disk.delay_us
-                    + self.rng.random_range(20 * MILLISECOND..80 * MILLISECOND);
+                    + self.rng.random_duration(20 * MILLISECOND..80 * MILLISECOND);
                 if call.to.node == node {
                     return self.schedule(delay_us, Event::Sync(call, objects));
                 }
@@ -265,7 +271,7 @@ impl World<'_> {
         }
     }
 
-    pub fn post(&mut self, ProcessId { node, life }: ProcessId, delay_us: u64, input: Input) {
+    pub fn post(&mut self, ProcessId { node, life }: ProcessId, delay_us: Micros, input: Input) {
         if let Input::FromTap { link, message: ToNode::Heartbeat(_) } = input
             && let Some(blackout_us) = self.blackouts_us.last()
             && let Some(&(agent, _)) = self.links.get(&link)

@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 
 use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
 use crosstap_protocol::ids::ShardId;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{CaptureTime, MILLISECOND, SECOND};
 
 use crate::check;
 use crate::host::Bug;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::{QUANTUM_US, World};
 
@@ -23,19 +24,19 @@ fn with_a_full_pipeline(strike: impl Fn(&mut World, usize), afterwards: impl Fn(
     (scenario.layout.step_us, scenario.tuning.commit_interval_us) = (250 * MILLISECOND, 250 * MILLISECOND);
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
-    world.run_until(25 * SECOND).unwrap();
+    world.run_until(at(25)).unwrap();
     let owner = world.raft.cluster.shard(VICTIM).owner.unwrap();
     world.raft.is_stalled = true;
-    world.run_until(27 * SECOND).unwrap();
+    world.run_until(at(27)).unwrap();
     let stored = world.hosts[owner.index()].disk.packs.values().flatten().map(|object| object.id.commit);
     let in_flight = stored.filter(|&commit| commit.node == owner && !world.raft.cluster.is_decided(commit));
     let in_flight = BTreeSet::from_iter(in_flight);
     assert_eq!(in_flight.len(), MAX_COMMITS_IN_FLIGHT);
 
     strike(world, owner.index());
-    world.run_until(28 * SECOND).unwrap();
+    world.run_until(at(28)).unwrap();
     world.raft.is_stalled = false;
-    while world.now_us < 35 * SECOND {
+    while world.now_us < at(35) {
         world.run_until(world.now_us + QUANTUM_US).unwrap();
         assert!(!world.raft.cluster.objects().any(|object| in_flight.contains(&object.id.commit)));
     }
@@ -60,7 +61,8 @@ fn a_fencing_voids_every_commit_in_flight() {
 
 #[test]
 fn a_panic_voids_every_commit_in_flight() {
-    let plant = |world: &mut World, _| world.bug = Some(Bug::InSlices { shard: VICTIM, from_us: 0 });
+    let plant =
+        |world: &mut World, _| world.bug = Some(Bug::InSlices { shard: VICTIM, from_us: CaptureTime::ZERO });
     with_a_full_pipeline(plant, |world| {
         assert!(world.raft.cluster.stopped.keys().eq([&VICTIM]));
         check::promises(world).unwrap();
@@ -70,7 +72,7 @@ fn a_panic_voids_every_commit_in_flight() {
 /// A batch takes several commits here, and their stores together take longer than the batch lasts.
 #[test]
 fn records_are_on_time_through_a_kill_with_little_memory_and_slow_disks() {
-    let kill = Fault { at_us: 30 * SECOND, for_us: 30 * SECOND, kind: Kind::Kill, node: Some(2), tap: 0 };
+    let kill = Fault { at_us: at(30), for_us: 30 * SECOND, kind: Kind::Kill, node: Some(2), tap: 0 };
     let mut scenario = Scenario {
         profile: "carrier,packets=20,data=30%,taps=3,pps=3000,duration=60s".into(),
         faults: vec![kill],

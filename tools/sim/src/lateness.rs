@@ -1,7 +1,7 @@
 //! Holds the late count and the worst delay in `status` against the times at which files reached the sink.
 
 use crosstap_protocol::status::Totals;
-use crosstap_timing::{HEARTBEAT_US, SECOND};
+use crosstap_timing::{CaptureTime, HEARTBEAT_US, MICROSECOND, Micros, SECOND, SteadyTime};
 
 use crate::Violation;
 use crate::deadlines::Deadlines;
@@ -11,8 +11,8 @@ use crate::world::{TRAFFIC_STARTS_US, World};
 
 /// A record in the sink. Its last packet and its arrival are both in capture time.
 pub struct Arrival {
-    pub seen_us: u64,
-    pub at_us: u64,
+    pub seen_us: CaptureTime,
+    pub at_us: CaptureTime,
     /// How many changes of the settings had been ordered when it was committed. No later one moves its deadline.
     pub changes_before: usize,
 }
@@ -36,18 +36,18 @@ pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Viol
     let (deadlines, gaps) = (Deadlines::new(world), possible_gaps(world));
     let start_us = |seen_us| {
         if are_taps_spared {
-            return scenario.layout.ceil(seen_us + 1);
+            return scenario.layout.ceil(seen_us + MICROSECOND);
         }
         // The cluster counts from when it gave a tap up, which is within that tap's gap.
         let absences =
             gaps.iter().filter(|gap| gap.give_up_from_us.is_some() && gap.span_us.start <= seen_us);
         let heard_us = deadlines.start_us(seen_us) + SECOND / 4;
-        absences.map(|gap| gap.span_us.end).fold(heard_us, u64::max)
+        absences.map(|gap| gap.span_us.end).fold(heard_us, Ord::max)
     };
     // No watermark passes anything before the last of the first agents has started, up to a second into the traffic.
     let starts_us =
         world.agents.iter().map(|agent| agent.started_us).filter(|&us| us <= TRAFFIC_STARTS_US + SECOND);
-    let fed_us = world.capture_time_us(starts_us.max().unwrap_or(0));
+    let fed_us = world.capture_time_us(starts_us.max().unwrap_or(SteadyTime::ZERO));
     let error_us = 2 * HEARTBEAT_US + SECOND / 4;
     let latest_start_us = |seen_us| {
         // In a lull, a busy tap's watermark waits to see whether its mirror has gone dark.
@@ -55,7 +55,7 @@ pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Viol
         let released_us = held.filter(|(batch_us, _)| batch_us.contains(&seen_us)).map(|&(_, at_us)| at_us);
         // A wrong clock can stamp a packet before there was any traffic.
         let start_us =
-            released_us.fold(start_us(seen_us), u64::max).max(world.capture_time_us(TRAFFIC_STARTS_US));
+            released_us.fold(start_us(seen_us), Ord::max).max(world.capture_time_us(TRAFFIC_STARTS_US));
         (start_us + error_us).max(fed_us + HEARTBEAT_US)
     };
     // Only a tap that holds the shards up has records exported before the time that an order is dated to.
@@ -63,10 +63,11 @@ pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Viol
     let earlier = world.deadlines_before_backdated_orders();
     let in_force =
         Vec::from_iter((0..=world.changes.len()).map(|count| world.deadline_after(&world.changes[..count])));
-    let least =
-        arrivals.iter().fold((0, 0), |(late, worst_us), &Arrival { seen_us, at_us, changes_before }| {
+    let least = arrivals.iter().fold(
+        (0, Micros::ZERO),
+        |(late, worst_us), &Arrival { seen_us, at_us, changes_before }| {
             let (delay_us, allowed_us) = (
-                at_us.saturating_sub(latest_start_us(seen_us)),
+                at_us.saturating_since(latest_start_us(seen_us)),
                 in_force[changes_before].allowed_us(seen_us),
             );
             // A record that was exported before an order shortened its timeout is held to the one that it had then.
@@ -78,12 +79,14 @@ pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Viol
                 .any(|us| !us.is_empty() && seen_us < us.start && at_us <= us.end + allowed_us + error_us);
             let is_late = delay_us > allowed_us && !(may_be_early && was_in_time && may_precede);
             (late + u64::from(is_late), delay_us.max(worst_us))
-        });
+        },
+    );
     let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
     if late_records < least.0 || worst_delay_us < least.1 {
         return Err(Violation::UncountedLateness(format!(
-            "{:?} is below {least:?}",
-            (late_records, worst_delay_us)
+            "{:?} is below {:?}",
+            (late_records, worst_delay_us.as_micros()),
+            (least.0, least.1.as_micros())
         )));
     }
     Ok(())
@@ -94,16 +97,18 @@ mod tests {
     use crosstap_export::{Labels, decode_records};
     use crosstap_protocol::admin::{MaxLag, SettingsChange};
     use crosstap_protocol::status::Status;
+    use crosstap_timing::{DAY, MILLISECOND, SignedMicros};
 
     use super::*;
     use crate::check;
     use crate::scenario::{Fault, Scenario, WrongClock};
+    use crate::time::at;
     use crate::workload::Workload;
 
     /// The traffic runs from the 6th second to the 66th. Each fault has its start and length in seconds.
     fn scenario(faults: &[(Kind, u64, u64)]) -> Scenario {
-        let fault = |&(kind, at, length)| Fault {
-            at_us: at * SECOND,
+        let fault = |&(kind, start, length)| Fault {
+            at_us: at(start),
             for_us: length * SECOND,
             kind,
             node: None,
@@ -120,9 +125,9 @@ mod tests {
     }
 
     /// The number of late records and the worst delay, from each record's last packet and delay.
-    fn expected(world: &World, delays_us: impl Iterator<Item = (u64, u64)>) -> (u64, u64) {
+    fn expected(world: &World, delays_us: impl Iterator<Item = (CaptureTime, Micros)>) -> (u64, Micros) {
         let deadline = world.deadline();
-        delays_us.fold((0, 0), |(late, worst_us), (seen_us, us)| {
+        delays_us.fold((0, Micros::ZERO), |(late, worst_us), (seen_us, us)| {
             (late + u64::from(us > deadline.allowed_us(seen_us)), worst_us.max(us))
         })
     }
@@ -132,7 +137,10 @@ mod tests {
     }
 
     /// Each record's last packet and delay. `delay_us` gives the delay from the last packet and the arrival, both in capture time.
-    fn delays_us(world: &World, delay_us: impl Fn(u64, u64) -> u64) -> Vec<(u64, u64)> {
+    fn delays_us(
+        world: &World,
+        delay_us: impl Fn(CaptureTime, CaptureTime) -> Micros,
+    ) -> Vec<(CaptureTime, Micros)> {
         let mut delays_us = Vec::new();
         for (_, (bytes, at_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
             let at_us = world.capture_time_us(*at_us);
@@ -146,7 +154,11 @@ mod tests {
 
     /// `delay_us` gives a record's true delay. Returns the late count.
     #[track_caller]
-    fn assert_agrees(world: &World, totals: Totals, delay_us: impl Fn(u64, u64) -> u64) -> u64 {
+    fn assert_agrees(
+        world: &World,
+        totals: Totals,
+        delay_us: impl Fn(CaptureTime, CaptureTime) -> Micros,
+    ) -> u64 {
         let delays_us = delays_us(world, delay_us);
         let least = expected(
             world,
@@ -158,7 +170,10 @@ mod tests {
         totals.late_records
     }
 
-    fn late_records(scenario: &Scenario, delay_us: impl Fn(&World, u64, u64) -> u64) -> (u64, u64) {
+    fn late_records(
+        scenario: &Scenario,
+        delay_us: impl Fn(&World, CaptureTime, CaptureTime) -> Micros,
+    ) -> (u64, u64) {
         let workload = Workload::new(scenario);
         let mut world = World::new(scenario, &workload, false);
         world.run().unwrap();
@@ -168,18 +183,18 @@ mod tests {
     }
 
     /// A watermark passes a packet at the end of its batch.
-    fn batch_end_us(world: &World, seen_us: u64) -> u64 {
-        world.scenario.layout.ceil(seen_us + 1)
+    fn batch_end_us(world: &World, seen_us: CaptureTime) -> CaptureTime {
+        world.scenario.layout.ceil(seen_us + MICROSECOND)
     }
 
-    fn since_last_batch(world: &World, seen_us: u64, at_us: u64) -> u64 {
+    fn since_last_batch(world: &World, seen_us: CaptureTime, at_us: CaptureTime) -> Micros {
         at_us - batch_end_us(world, seen_us)
     }
 
     /// For a packet in a stall between these seconds, the delay since its end.
-    fn since_stall(from: u64, until: u64) -> impl Fn(&World, u64, u64) -> u64 {
+    fn since_stall(from: u64, until: u64) -> impl Fn(&World, CaptureTime, CaptureTime) -> Micros {
         move |world, seen_us, at_us| {
-            let stall_us = world.capture_time_us(from * SECOND)..world.capture_time_us(until * SECOND);
+            let stall_us = world.capture_time_us(at(from))..world.capture_time_us(at(until));
             let sent_us = batch_end_us(world, seen_us);
             at_us - if stall_us.contains(&sent_us) { stall_us.end } else { sent_us }
         }
@@ -196,7 +211,7 @@ mod tests {
 
     #[test]
     fn nodes_that_restart_over_and_over_count_their_files_from_their_first_upload() {
-        let cuts = Vec::from_iter((25..55).step_by(3).map(|at| (Kind::PowerCut, at, 0)));
+        let cuts = Vec::from_iter((25..55).step_by(3).map(|start| (Kind::PowerCut, start, 0)));
         let mut scenario = scenario(&cuts);
         scenario.faults.iter_mut().for_each(|fault| fault.for_us = SECOND / 2);
         assert_eq!(late_records(&scenario, since_last_batch).0, 0);
@@ -204,13 +219,14 @@ mod tests {
 
     #[test]
     fn nodes_that_restart_over_and_over_count_none_late_beside_a_wrong_clock() {
-        let cuts = Vec::from_iter((25..55).step_by(3).map(|at| (Kind::PowerCut, at, 0)));
+        let cuts = Vec::from_iter((25..55).step_by(3).map(|start| (Kind::PowerCut, start, 0)));
         // The host is a node's, or has only a tap.
         for (host, error_ms) in [(0, 400), (0, -400), (0, 60_000), (0, -60_000), (100, 400), (100, -400)] {
             let mut scenario = scenario(&cuts);
             scenario.faults.iter_mut().for_each(|fault| fault.for_us = SECOND / 2);
-            let (tap_hosts, error_us) = (vec![100, 101, 102], error_ms * 1000);
-            scenario.wrong_clock = Some(WrongClock { tap_hosts, host, error_us, span_us: 0..u64::MAX });
+            let (tap_hosts, error_us) = (vec![100, 101, 102], SignedMicros::from_millis(error_ms));
+            scenario.wrong_clock =
+                Some(WrongClock { tap_hosts, host, error_us, span_us: at(0)..SteadyTime::MAX });
             assert_eq!(late_records(&scenario, since_last_batch).0, 0, "host {host}, {error_ms} ms");
         }
     }
@@ -222,7 +238,7 @@ mod tests {
         scenario.tuning.max_lag_us = 24 * SECOND;
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        world.run_until(80 * SECOND).unwrap();
+        world.run_until(at(80)).unwrap();
         // No deadline of what was open began before the give-up.
         let given_up_us = world.give_ups[0].at_us;
         let after_us = given_up_us + 30 * SECOND;
@@ -230,7 +246,7 @@ mod tests {
             world.sink.iter().filter(|(path, file)| path.ends_with(".parquet") && file.1 > after_us)
         {
             let is_new = |record: crosstap_record::Record| {
-                assert!(record.last_seen_us > world.capture_time_us(50 * SECOND))
+                assert!(record.last_seen_us > world.capture_time_us(at(50)))
             };
             decode_records(bytes.clone(), &mut Labels::default(), is_new).unwrap();
         }
@@ -251,8 +267,8 @@ mod tests {
     #[test]
     fn a_deadline_begins_on_time_though_one_node_hears_the_taps_late() {
         for kind in [Kind::Pause, Kind::Isolate, Kind::CutFromTaps, Kind::CutFromOneTap] {
-            for (at, length) in [(20, 2), (16, 8), (14, 12)] {
-                let mut scenario = scenario(&[(kind, at, length), (Kind::SinkOutage, 25, 25)]);
+            for (start, length) in [(20, 2), (16, 8), (14, 12)] {
+                let mut scenario = scenario(&[(kind, start, length), (Kind::SinkOutage, 25, 25)]);
                 scenario.faults[0].node = Some(1);
                 assert!(late_records(&scenario, since_last_batch).0 > 100);
             }
@@ -265,7 +281,7 @@ mod tests {
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         for second in 10..18 {
-            world.run_until(second * SECOND).unwrap();
+            world.run_until(at(second)).unwrap();
             world.network.tap_delay_us += SECOND / 2;
         }
         world.run().unwrap();
@@ -283,20 +299,20 @@ mod tests {
         scenario.faults[0].node = Some(0);
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        world.run_until(42 * SECOND).unwrap();
+        world.run_until(at(42)).unwrap();
         assert_eq!(status(&world).nodes[0].clock_error_us, None);
     }
 
     #[test]
     fn a_lone_node_with_a_wrong_clock_measures_delays_rightly_while_it_hears_no_tap() {
-        for error_us in [3_600, -3_600].map(|seconds| seconds * SECOND as i64) {
+        for error_us in [3_600, -3_600].map(SignedMicros::from_secs) {
             // Its files reach the sink in the cut, or just after the pause.
             for fault in [(Kind::CutFromTaps, 38, 15), (Kind::Pause, 38, 15)] {
                 let mut scenario = Scenario { nodes: 1, ..scenario(&[fault, (Kind::SinkOutage, 20, 26)]) };
                 scenario.faults[0].node = Some(0);
                 let tap_hosts = vec![100, 101, 102];
                 scenario.wrong_clock =
-                    Some(WrongClock { tap_hosts, host: 0, error_us, span_us: 0..u64::MAX });
+                    Some(WrongClock { tap_hosts, host: 0, error_us, span_us: at(0)..SteadyTime::MAX });
                 assert!(late_records(&scenario, since_last_batch).0 > 0);
             }
         }
@@ -304,12 +320,9 @@ mod tests {
 
     #[test]
     fn a_paced_replay_of_old_traffic_is_as_late_as_live_traffic() {
-        for (at, length) in [(30, 2), (30, 25), (50, 40), (64, 3), (64, 30)] {
-            let faults = [(Kind::PowerCut, at, length)];
-            late_records(
-                &Scenario { replay_age_us: 369 * 86_400 * SECOND, ..scenario(&faults) },
-                since_last_batch,
-            );
+        for (start, length) in [(30, 2), (30, 25), (50, 40), (64, 3), (64, 30)] {
+            let faults = [(Kind::PowerCut, start, length)];
+            late_records(&Scenario { replay_age_us: 369 * DAY, ..scenario(&faults) }, since_last_batch);
         }
     }
 
@@ -319,7 +332,7 @@ mod tests {
         for late_at in [7, 39] {
             let scenario = scenario(&[(Kind::TapVeryLate, late_at, 1), (Kind::PowerCut, 40, 20)]);
             let (late, _) = late_records(&scenario, |world, seen_us, at_us| {
-                let is_behind = batch_end_us(world, seen_us) > world.capture_time_us(late_at * SECOND);
+                let is_behind = batch_end_us(world, seen_us) > world.capture_time_us(at(late_at));
                 since_last_batch(world, seen_us, at_us).saturating_sub(u64::from(is_behind) * 8 * SECOND)
             });
             assert!(late > 100);
@@ -328,8 +341,8 @@ mod tests {
 
     #[test]
     fn a_late_taps_lag_is_not_counted_if_all_taps_end_during_an_outage() {
-        for (at, length) in [(50, 40), (60, 20), (64, 30)] {
-            let scenario = scenario(&[(Kind::TapVeryLate, 7, 1), (Kind::PowerCut, at, length)]);
+        for (start, length) in [(50, 40), (60, 20), (64, 30)] {
+            let scenario = scenario(&[(Kind::TapVeryLate, 7, 1), (Kind::PowerCut, start, length)]);
             let (late, _) = late_records(&scenario, |world, seen_us, at_us| {
                 since_last_batch(world, seen_us, at_us).saturating_sub(8 * SECOND)
             });
@@ -344,7 +357,7 @@ mod tests {
             let mut world = World::new(&scenario, &workload, false);
             world.run().unwrap();
             let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
-            assert!(late_records == 0 && worst_delay_us < 17 * SECOND, "{late_records}, {worst_delay_us} us");
+            assert!(late_records == 0 && worst_delay_us < 17 * SECOND, "{late_records}, {worst_delay_us:?}");
         }
     }
 
@@ -352,16 +365,16 @@ mod tests {
     fn a_stall_is_counted_as_the_sink_shows_it_after_max_lag_was_raised() {
         let mut scenario = scenario(&[(Kind::TapStall, 20, 35), (Kind::SinkOutage, 25, 45)]);
         let max_lag = Some(MaxLag::Micros(60 * SECOND));
-        scenario.changes.push((25 * SECOND, SettingsChange { max_lag, ..Default::default() }));
+        scenario.changes.push((at(25), SettingsChange { max_lag, ..Default::default() }));
         assert!(late_records(&scenario, since_stall(20, 55)).0 > 100);
     }
 
     /// `idle-timeout` is 45 s from about the 35th second to the 53rd, and `usual_ms` before and after.
     fn with_a_longer_timeout(usual_ms: u64, faults: &[(Kind, u64, u64)]) -> Scenario {
         let mut scenario = scenario(faults);
-        scenario.rules.idle_timeout_us = usual_ms * 1000;
+        scenario.rules.idle_timeout_us = usual_ms * MILLISECOND;
         let set = |us| SettingsChange { idle_timeout_us: Some(us), ..Default::default() };
-        scenario.changes = vec![(30 * SECOND, set(45 * SECOND)), (48 * SECOND, set(usual_ms * 1000))];
+        scenario.changes = vec![(at(30), set(45 * SECOND)), (at(48), set(usual_ms * MILLISECOND))];
         scenario
     }
 
@@ -373,9 +386,9 @@ mod tests {
     #[test]
     fn records_that_take_over_30_s_under_a_longer_timeout_are_not_late() {
         let scenario = cramped(with_a_longer_timeout(18_000, &[]));
-        let worst_us = std::cell::Cell::new(0);
-        let delay_us = |world: &World, seen_us, at_us: u64| {
-            let delay_us = at_us.saturating_sub(batch_end_us(world, seen_us));
+        let worst_us = std::cell::Cell::new(Micros::ZERO);
+        let delay_us = |world: &World, seen_us, at_us: CaptureTime| {
+            let delay_us = at_us.saturating_since(batch_end_us(world, seen_us));
             worst_us.set(delay_us.max(worst_us.get()));
             delay_us
         };
@@ -399,7 +412,8 @@ mod tests {
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run().unwrap();
-        let least_us = |seen_us, at_us: u64| at_us.saturating_sub(batch_end_us(&world, seen_us) + SECOND);
+        let least_us =
+            |seen_us, at_us: CaptureTime| at_us.saturating_since(batch_end_us(&world, seen_us) + SECOND);
         let late = expected(&world, delays_us(&world, least_us).into_iter()).0;
         assert!(world.raft.cluster.totals.late_records >= late, "late records are not counted");
     }
@@ -418,8 +432,9 @@ mod tests {
 
     #[test]
     fn a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline() {
-        for (at, length) in [(25, 3), (30, 25), (42, 20)] {
-            let faults = [(Kind::TapStall, 20, 21), (Kind::PowerCut, at, length), (Kind::SinkOutage, 22, 50)];
+        for (start, length) in [(25, 3), (30, 25), (42, 20)] {
+            let faults =
+                [(Kind::TapStall, 20, 21), (Kind::PowerCut, start, length), (Kind::SinkOutage, 22, 50)];
             let mut scenario = scenario(&faults);
             scenario.tuning.max_lag_us = 60 * SECOND;
             assert!(late_records(&scenario, since_stall(20, 41)).0 > 100);
@@ -431,7 +446,7 @@ mod tests {
         // Some of these fall between an upload and the entry that says so.
         for at_ms in (40_100..40_500).step_by(50) {
             let mut scenario = scenario(&[(Kind::PowerCut, 0, 25)]);
-            scenario.faults[0].at_us = at_ms * SECOND / 1000;
+            scenario.faults[0].at_us = SteadyTime::from_millis(at_ms);
             late_records(&scenario, since_last_batch);
         }
     }
@@ -454,12 +469,12 @@ mod tests {
         let scenario = scenario(&[(Kind::SinkOutage, 10, 120)]);
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        world.run_until(80 * SECOND).unwrap();
+        world.run_until(at(80)).unwrap();
         let waiting = status(&world);
         assert!(world.sink.is_empty() && waiting.warnings()[0].contains("overdue"));
         world.run().unwrap();
         let late = assert_agrees(&world, waiting.totals, |seen_us, _| {
-            since_last_batch(&world, seen_us, world.capture_time_us(80 * SECOND))
+            since_last_batch(&world, seen_us, world.capture_time_us(at(80)))
         });
         assert!(late > 100 && late == waiting.overdue_records);
     }
@@ -471,7 +486,7 @@ mod tests {
         let mut world = World::new(&scenario, &workload, false);
         world.run().unwrap();
         let totals = world.raft.cluster.totals;
-        assert!(world.now_us > 100 * SECOND && totals.records > 0);
-        assert_eq!((totals.late_records, totals.worst_delay_us), (0, 0));
+        assert!(world.now_us > at(100) && totals.records > 0);
+        assert_eq!((totals.late_records, totals.worst_delay_us), (0, Micros::ZERO));
     }
 }

@@ -52,6 +52,7 @@ mod sink;
 mod summaries;
 #[cfg(test)]
 mod takeovers;
+mod time;
 #[cfg(test)]
 mod waiting;
 mod workload;
@@ -77,15 +78,16 @@ pub fn run(scenario: &Scenario, trace: bool) -> Result<Figures, Violation> {
 #[cfg(test)]
 mod tests {
     use crosstap_protocol::tap_buffer::AckStatus;
-    use crosstap_timing::SECOND;
+    use crosstap_timing::{CaptureTime, SECOND};
 
     use super::*;
     use crate::scenario::{Fault, Kind};
+    use crate::time::at;
 
     #[test]
     fn a_tap_that_stalls_while_the_cluster_pushes_back_keeps_its_earlier_packets() {
-        let fault = |kind, at: u64, length: u64| Fault {
-            at_us: at * SECOND,
+        let fault = |kind, start: u64, length: u64| Fault {
+            at_us: at(start),
             for_us: length * SECOND,
             kind,
             node: None,
@@ -107,8 +109,8 @@ mod tests {
             check::promises(&mut world).unwrap();
             let acks = world.agents.iter().flat_map(|agent| &agent.acks);
             let refused = acks.filter(|ack| ack.status == AckStatus::Refused);
-            let earliest_us = refused.map(|ack| ack.step_start_us).min().unwrap_or(u64::MAX);
-            assert!(earliest_us >= world.capture_time_us(54 * SECOND), "seed {seed}: {earliest_us}");
+            let earliest_us = refused.map(|ack| ack.step_start_us).min().unwrap_or(CaptureTime::MAX);
+            assert!(earliest_us >= world.capture_time_us(at(54)), "seed {seed}: {earliest_us:?}");
         }
     }
 }

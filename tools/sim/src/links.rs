@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{COPY_NOTICE_US, SECOND};
+use crosstap_timing::{COPY_NOTICE_US, Micros, SECOND};
 
 use crate::world::{Event, QUANTUM_US, World};
 
@@ -27,7 +27,7 @@ pub struct Inbound {
 struct Transfer {
     left_bytes: u64,
     /// What happens this long after the last byte has arrived.
-    then: (u64, Event),
+    then: (Micros, Event),
 }
 
 impl Inbound {
@@ -36,7 +36,7 @@ impl Inbound {
     }
 
     /// Returns what has arrived in one quantum.
-    fn carry(&mut self) -> Vec<(u64, Event)> {
+    fn carry(&mut self) -> Vec<(Micros, Event)> {
         let mut spare_bytes = self.bytes_per_second.map_or(u64::MAX, |rate| rate * QUANTUM_US / SECOND);
         let mut arrived = Vec::new();
         while !self.streams.is_empty() && spare_bytes >= self.streams.len() as u64 {
@@ -55,7 +55,7 @@ impl Inbound {
 
 impl World<'_> {
     /// Counts `bytes` on their way into `node`. `event` happens `delay_us` after they have arrived.
-    pub fn transfer(&mut self, node: usize, stream: Stream, bytes: u64, delay_us: u64, event: Event) {
+    pub fn transfer(&mut self, node: usize, stream: Stream, bytes: u64, delay_us: Micros, event: Event) {
         *match stream {
             Stream::Tap(_) => &mut self.figures.tap_bytes,
             Stream::Stores(_) => &mut self.figures.stored_bytes,
@@ -85,7 +85,7 @@ impl World<'_> {
                 _ => None,
             });
             let inputs: Vec<_> = sending.collect();
-            inputs.into_iter().for_each(|input| self.post(process, 0, input));
+            inputs.into_iter().for_each(|input| self.post(process, Micros::ZERO, input));
             self.hosts[node]
                 .inbound
                 .carry()

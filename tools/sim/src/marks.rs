@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{Answer, SinkEvent, SinkJob};
-use crosstap_timing::MILLISECOND;
+use crosstap_timing::Micros;
 
 use crate::host::ProcessId;
 use crate::network::Party;
@@ -12,7 +12,7 @@ use crate::world::{Event, World};
 
 /// The address in every node's configuration, unless a test gives it another.
 pub const FIRST_SINK: &str = "first";
-const REQUEST_US: u64 = 20 * MILLISECOND;
+const REQUEST_US: Micros = Micros::from_millis(20);
 
 #[derive(Default)]
 pub struct Places {
@@ -58,7 +58,7 @@ impl World<'_> {
                 };
                 self.post(from, delay_us, Input::Sink(SinkEvent::Answered { mark, node, answer }));
             }
-            SinkJob::Refuse(_) => self.schedule(0, Event::Exit(me)),
+            SinkJob::Refuse(_) => self.schedule(Micros::ZERO, Event::Exit(me)),
         }
     }
 
@@ -73,11 +73,12 @@ impl World<'_> {
 #[cfg(test)]
 mod tests {
     use crosstap_protocol::admin::Admin;
-    use crosstap_timing::SECOND;
+    use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
 
     use super::*;
     use crate::check;
     use crate::scenario::{Fault, Kind, Scenario};
+    use crate::time::at;
     use crate::workload::Workload;
 
     fn play(
@@ -86,8 +87,8 @@ mod tests {
         faults: &[(Kind, Option<usize>, u64, u64)],
         steps: impl FnOnce(&mut World),
     ) -> usize {
-        let fault = |&(kind, node, at, length): &(_, _, u64, u64)| Fault {
-            at_us: at * SECOND,
+        let fault = |&(kind, node, start, length): &(_, _, u64, u64)| Fault {
+            at_us: at(start),
             for_us: length * SECOND,
             kind,
             node,
@@ -109,15 +110,14 @@ mod tests {
         world.places.strays
     }
 
-    fn move_sink(world: &mut World, at_us: u64) {
+    fn move_sink(world: &mut World, at_us: SteadyTime) {
         let order = Admin::MoveSink { address: "second".into(), own_addresses: BTreeMap::new() };
         world.schedule(at_us - world.now_us, Event::Order(order));
     }
 
     #[test]
     fn a_file_that_goes_to_the_old_sink_during_a_move_reaches_the_new_one_too_and_on_time() {
-        let play =
-            |seed| play(3, seed, &[], |world| move_sink(world, 30 * SECOND + seed * 100 * MILLISECOND));
+        let play = |seed| play(3, seed, &[], |world| move_sink(world, at(30) + seed * 100 * MILLISECOND));
         assert!((0..20).map(play).sum::<usize>() > 0, "no upload was under way");
     }
 
@@ -126,7 +126,7 @@ mod tests {
         let play = |seed| {
             let away = [Kind::Pause, Kind::Kill][seed as usize % 2];
             let faults = [(Kind::SinkOutage, None, 22, 14), (away, Some(seed as usize % 3), 30, 10)];
-            play(3, seed, &faults, |world| move_sink(world, 35 * SECOND))
+            play(3, seed, &faults, |world| move_sink(world, at(35)))
         };
         assert!((0..48).map(play).sum::<usize>() > 0, "no node was behind");
     }
@@ -135,12 +135,12 @@ mod tests {
     fn a_node_with_a_wrong_mount_publishes_nothing_until_it_has_the_right_one() {
         let strays = play(3, 1, &[], |world| {
             world.places.wrong_mounts.insert(1);
-            world.run_until(40 * SECOND).unwrap();
+            world.run_until(at(40)).unwrap();
             let obstacle =
                 |world: &World| world.hosts[1].process.as_ref().unwrap().node.status().sink_obstacle;
             assert!(obstacle(world).unwrap().contains("is not the one that 0, 2 can see"));
             world.places.wrong_mounts.clear();
-            world.run_until(42 * SECOND).unwrap();
+            world.run_until(at(42)).unwrap();
             assert_eq!(obstacle(world), None);
         });
         assert_eq!(strays, 0);
@@ -149,7 +149,7 @@ mod tests {
     #[test]
     fn one_of_two_nodes_publishes_for_both_if_the_other_loses_the_sink_after_their_check() {
         play(2, 1, &[], |world| {
-            world.run_until(5 * SECOND).unwrap();
+            world.run_until(at(5)).unwrap();
             world.sink_link.unreachable_from = Some(0);
         });
     }
@@ -158,12 +158,12 @@ mod tests {
     fn nodes_that_all_restart_with_another_sink_wait_for_the_operator() {
         let faults = [(Kind::SinkOutage, None, 20, 5), (Kind::PowerCut, None, 24, 1)];
         let strays = play(3, 1, &faults, |world| {
-            world.run_until(24 * SECOND).unwrap();
+            world.run_until(at(24)).unwrap();
             world.places.configured.extend((0..3).map(|node| (node, "second".into())));
             let files = world.sink.len();
-            world.run_until(40 * SECOND).unwrap();
+            world.run_until(at(40)).unwrap();
             assert!(world.sink.len() == files && world.raft.cluster.nodes().all(|(_, member)| member.up));
-            move_sink(world, 40 * SECOND);
+            move_sink(world, at(40));
         });
         assert_eq!(strays, 0);
     }

@@ -1,6 +1,6 @@
 //! Who can reach whom, and how soon.
 
-use crosstap_timing::MILLISECOND;
+use crosstap_timing::{MILLISECOND, Micros};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Party {
@@ -25,10 +25,10 @@ pub enum Cut {
 pub struct Network {
     pub sites: usize,
     /// One way, between two sites.
-    pub distance_us: u64,
+    pub distance_us: Micros,
     pub cuts: Vec<Cut>,
     /// How much longer every message from a tap takes, as when all nodes are starved.
-    pub tap_delay_us: u64,
+    pub tap_delay_us: Micros,
 }
 
 impl Network {
@@ -37,9 +37,9 @@ impl Network {
         index % self.sites
     }
 
-    pub fn delay_us(&self, from: Party, to: Party) -> u64 {
+    pub fn delay_us(&self, from: Party, to: Party) -> Micros {
         let distance_us = if self.site(from) == self.site(to) { MILLISECOND / 5 } else { self.distance_us };
-        distance_us + if matches!(from, Party::Tap(_)) { self.tap_delay_us } else { 0 }
+        distance_us + if matches!(from, Party::Tap(_)) { self.tap_delay_us } else { Micros::ZERO }
     }
 
     pub fn reaches(&self, from: Party, to: Party) -> bool {

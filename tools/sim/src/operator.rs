@@ -3,15 +3,16 @@
 use crosstap_cluster::state::Command;
 use crosstap_protocol::admin::{Admin, AdminCommand, TapSpec};
 use crosstap_protocol::status::Status;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{Micros, SECOND, SteadyTime};
 
 use crate::scenario::Kind;
+use crate::time::at;
 use crate::world::{Event, World};
 
 /// By now the records of live traffic are long overdue, so a cluster that waited for this is found late.
-pub const RETIRE_THE_DEAD_US: u64 = 160 * SECOND;
+pub const RETIRE_THE_DEAD_US: SteadyTime = at(160);
 
-const LOOK_FOR_LOSSES_US: u64 = 20 * SECOND;
+const LOOK_FOR_LOSSES_US: Micros = Micros::from_secs(20);
 
 impl World<'_> {
     /// The next order goes in when it can. A node is retired only once it is drained.

@@ -6,13 +6,14 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::status::Status;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_protocol::turn::SLICE_OVERHEAD_BYTES;
-use crosstap_timing::SECOND;
+use crosstap_timing::{MICROSECOND, SECOND};
 
 use crate::check;
 use crate::host::Bug;
 use crate::reference::Reference;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::summaries::is_inherent;
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -75,8 +76,8 @@ impl<'a> Run<'a> {
     fn load(&mut self, limit: Limit, load: f64) {
         let Workload { start_us, end_us, batches, .. } = self.world.workload;
         let packets: u64 = batches.iter().flatten().map(|batch| batch.packets()).sum();
-        let us_per_packet = (end_us - start_us) as f64 / packets as f64;
-        let us_per_step = self.world.scenario.layout.step_us as f64 / f64::from(SHARDS);
+        let us_per_packet = (*end_us - *start_us).as_micros() as f64 / packets as f64;
+        let us_per_step = self.world.scenario.layout.step_us.as_micros() as f64 / f64::from(SHARDS);
         let threads = self.world.scenario.nodes * self.world.scenario.tuning.workers;
         for host in &mut self.world.hosts {
             host.speed = Default::default();
@@ -89,7 +90,7 @@ impl<'a> Run<'a> {
     }
 
     fn until(&mut self, second: u64) {
-        self.world.run_until(second * SECOND).unwrap();
+        self.world.run_until(at(second)).unwrap();
     }
 
     fn fault(&mut self, kind: Kind, seconds: u64) {
@@ -139,7 +140,7 @@ impl<'a> Run<'a> {
     /// Of all connections that ended in these seconds, the share that got a whole record within 30 s.
     fn share_whole_and_punctual(&self, from_s: u64, until_s: u64) -> f64 {
         let world = &self.world;
-        let span_us = world.capture_time_us(from_s * SECOND)..world.capture_time_us(until_s * SECOND);
+        let span_us = world.capture_time_us(at(from_s))..world.capture_time_us(at(until_s));
         let mut good = 0;
         for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
             decode_records(bytes.clone(), &mut Labels::default(), |record| {
@@ -191,8 +192,7 @@ fn too_narrow_links_pause_shards_too() {
 #[test]
 fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_return() {
     const LAST: ShardId = ShardId(SHARDS - 1);
-    let fault =
-        |kind, at_s: u64| Fault { at_us: at_s * SECOND, for_us: 3 * SECOND, kind, node: None, tap: 0 };
+    let fault = |kind, at_s: u64| Fault { at_us: at(at_s), for_us: 3 * SECOND, kind, node: None, tap: 0 };
     let setup = setup(420, 70, |scenario| {
         scenario.faults = vec![
             fault(Kind::Kill, 100),
@@ -203,7 +203,7 @@ fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_ret
     });
     let run = &mut Run::start(&setup);
     run.world.pauses.are_allowed = true;
-    run.world.bug = Some(Bug::InSlices { shard: LAST, from_us: run.world.capture_time_us(50 * SECOND) });
+    run.world.bug = Some(Bug::InSlices { shard: LAST, from_us: run.world.capture_time_us(at(50)) });
     run.load(Limit::Processor, 1.5);
     run.until(175);
     assert!(run.paused() > 0, "a new leader goes on from what it has seen");
@@ -220,7 +220,7 @@ fn pauses_nothing(buffer_s: u64, edit: impl FnOnce(&mut Scenario), trouble: impl
     let run = &mut Run::start(&setup);
     run.load(Limit::Processor, 0.6);
     trouble(run);
-    let backlogs_s = (run.world.now_us / SECOND..SECONDS).map(|second| {
+    let backlogs_s = (run.world.now_us.since_zero().as_secs()..SECONDS).map(|second| {
         run.until(second);
         run.backlog_s()
     });
@@ -282,7 +282,7 @@ fn an_upgrade_pauses_nothing() {
 #[test]
 fn one_tap_on_a_narrow_link_pauses_nothing() {
     let narrow =
-        Fault { at_us: STEADY_S * SECOND, for_us: 170 * SECOND, kind: Kind::TapNarrow, node: None, tap: 0 };
+        Fault { at_us: at(STEADY_S), for_us: 170 * SECOND, kind: Kind::TapNarrow, node: None, tap: 0 };
     pauses_nothing(
         120,
         |scenario| (scenario.tuning.max_lag_us, scenario.faults) = (200 * SECOND, vec![narrow]),
@@ -314,8 +314,8 @@ fn counts_late_records(slow_down: impl FnOnce(&mut Run)) {
     let (world, mut delays_us) = (&run.world, Vec::new());
     for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         decode_records(bytes.clone(), &mut Labels::default(), |record| {
-            let sealed_us = world.scenario.layout.ceil(record.last_seen_us + 1);
-            delays_us.push(world.capture_time_us(*arrived_us).saturating_sub(sealed_us));
+            let sealed_us = world.scenario.layout.ceil(record.last_seen_us + MICROSECOND);
+            delays_us.push(world.capture_time_us(*arrived_us).saturating_since(sealed_us));
         })
         .unwrap();
     }
@@ -345,7 +345,7 @@ fn status_says_that_commits_trail_while_all_watermarks_are_held_back() {
     let run = &mut Run::start(&setup);
     run.narrow_all_taps();
     run.until(STEADY_S + 55);
-    let said_s = run.leaders_status().outcomes.commits_trail_us.unwrap_or(0) / SECOND;
+    let said_s = run.leaders_status().outcomes.commits_trail_us.unwrap_or_default() / SECOND;
     // Heartbeats queue behind slices, so the nodes know of less than the whole backlog.
     assert!((run.backlog_s() / 2..=run.backlog_s()).contains(&said_s), "{said_s} s of {}", run.backlog_s());
 }

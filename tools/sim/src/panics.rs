@@ -11,11 +11,12 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_slice::{Sharding, SpoolReader};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, SECOND};
 
 use crate::check;
 use crate::host::Bug;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::{HASH_KEY, Workload};
 use crate::world::World;
 
@@ -23,8 +24,8 @@ const SHARDS: u16 = 6;
 const VICTIM: ShardId = ShardId(4);
 
 fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
-    let fault = |&(kind, at): &(Kind, u64)| Fault {
-        at_us: at * SECOND,
+    let fault = |&(kind, start): &(Kind, u64)| Fault {
+        at_us: at(start),
         for_us: 3 * SECOND,
         kind,
         node: None,
@@ -40,7 +41,7 @@ fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
 }
 
 /// The steps of the slices that were not counted, by shard.
-fn uncounted(world: &World) -> BTreeSet<(ShardId, u64)> {
+fn uncounted(world: &World) -> BTreeSet<(ShardId, CaptureTime)> {
     let acks = world.agents.iter().flat_map(|agent| &agent.acks);
     assert!(acks.clone().all(|ack| ack.status != AckStatus::Dropped));
     acks.filter(|ack| ack.status == AckStatus::Refused)
@@ -66,17 +67,11 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         scenario.profile.push_str(",skew=0,duration=240s");
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        let from_us = world.capture_time_us(30 * SECOND);
+        let from_us = world.capture_time_us(at(30));
         world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
-        world.run_until(45 * SECOND).unwrap();
+        world.run_until(at(45)).unwrap();
         let owner = world.raft.cluster.shard(VICTIM).owner.unwrap().index();
-        world.begin(Fault {
-            at_us: 45 * SECOND,
-            for_us: 3 * SECOND,
-            kind: Kind::Kill,
-            node: Some(owner),
-            tap: 0,
-        });
+        world.begin(Fault { at_us: at(45), for_us: 3 * SECOND, kind: Kind::Kill, node: Some(owner), tap: 0 });
         world.run().unwrap();
         check::promises(&mut world).unwrap();
 
@@ -115,9 +110,9 @@ fn a_resumed_shard_makes_whole_records_again() {
     let scenario = scenario(0, &[]);
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    let from_us = world.capture_time_us(30 * SECOND);
+    let from_us = world.capture_time_us(at(30));
     world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
-    world.run_until(40 * SECOND).unwrap();
+    world.run_until(at(40)).unwrap();
     assert_eq!(world.raft.cluster.mode(VICTIM), ShardMode::Stopped);
     world.bug = Some(Bug::Fixed);
     world.orders.push(Admin::ResumeShards);
@@ -125,8 +120,8 @@ fn a_resumed_shard_makes_whole_records_again() {
     check::promises(&mut world).unwrap();
 
     assert!(world.raft.cluster.stopped.is_empty());
-    assert!(uncounted(&world).last().unwrap().1 < world.capture_time_us(40 * SECOND));
-    let later = |record: &&Record| record.first_seen_us > world.capture_time_us(60 * SECOND);
+    assert!(uncounted(&world).last().unwrap().1 < world.capture_time_us(at(40)));
+    let later = |record: &&Record| record.first_seen_us > world.capture_time_us(at(60));
     let records = records_of(&world, VICTIM);
     assert!(records.iter().filter(later).count() > 50);
     // The run ends within a handshake's back-off. `promises` has compared these with the reference.
@@ -141,9 +136,9 @@ fn connections_that_panic_as_they_close_are_frozen_and_exported_after_the_fix() 
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
     world.bug = Some(Bug::InRecords);
-    world.run_until(70 * SECOND).unwrap();
+    world.run_until(at(70)).unwrap();
     world.bug = Some(Bug::Fixed);
-    world.run_until(80 * SECOND).unwrap();
+    world.run_until(at(80)).unwrap();
     assert!((0..SHARDS).map(ShardId).all(|shard| world.raft.cluster.mode(shard) == ShardMode::Frozen));
     assert!(world.sink.is_empty());
     world.orders.push(Admin::ResumeShards);
@@ -152,7 +147,7 @@ fn connections_that_panic_as_they_close_are_frozen_and_exported_after_the_fix() 
     check::promises(&mut world).unwrap();
 
     for shard in (0..SHARDS).map(ShardId) {
-        let began_early = |record: &Record| record.first_seen_us < world.capture_time_us(15 * SECOND);
+        let began_early = |record: &Record| record.first_seen_us < world.capture_time_us(at(15));
         assert!(records_of(&world, shard).iter().any(began_early));
         let refused = uncounted(&world).into_iter().filter(|&(other, _)| other == shard);
         let refused_us = refused.count() as u64 * scenario.layout.step_us;

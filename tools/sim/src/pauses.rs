@@ -5,14 +5,14 @@ use std::ops::Range;
 
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::Violation;
 use crate::gaps::overlap;
 use crate::world::World;
 
 /// How long owners and taps may take to learn that a pause has begun or ended.
-const NEWS_US: u64 = 2 * SECOND;
+const NEWS_US: Micros = Micros::from_secs(2);
 
 #[derive(Default)]
 pub struct Pauses {
@@ -21,18 +21,18 @@ pub struct Pauses {
     of_shards: BTreeMap<ShardId, Vec<Spell>>,
 }
 
-/// Both are in capture time. They reach to `u64::MAX` while the pause lasts.
+/// Both reach to `CaptureTime::MAX` while the pause lasts.
 struct Spell {
-    may_refuse_us: Range<u64>,
-    must_refuse_us: Range<u64>,
+    may_refuse_us: Range<CaptureTime>,
+    must_refuse_us: Range<CaptureTime>,
 }
 
 impl Pauses {
-    pub fn touch(&self, shard: ShardId, window_us: &Range<u64>) -> bool {
+    pub fn touch(&self, shard: ShardId, window_us: &Range<CaptureTime>) -> bool {
         self.of(shard).any(|spell| overlap(&spell.may_refuse_us, window_us))
     }
 
-    pub fn spans_us(&self) -> impl Iterator<Item = Range<u64>> {
+    pub fn spans_us(&self) -> impl Iterator<Item = Range<CaptureTime>> {
         self.of_shards.values().flatten().map(|spell| spell.may_refuse_us.clone())
     }
 
@@ -48,12 +48,12 @@ impl World<'_> {
         for (id, shard) in cluster.shards() {
             let spells = self.pauses.of_shards.entry(id).or_default();
             match (
-                spells.last_mut().filter(|spell| spell.may_refuse_us.end == u64::MAX),
+                spells.last_mut().filter(|spell| spell.may_refuse_us.end == CaptureTime::MAX),
                 cluster.is_paused(id),
             ) {
                 (None, true) => spells.push(Spell {
-                    may_refuse_us: shard.position_us..u64::MAX,
-                    must_refuse_us: known_us..u64::MAX,
+                    may_refuse_us: shard.position_us..CaptureTime::MAX,
+                    must_refuse_us: known_us..CaptureTime::MAX,
                 }),
                 (Some(spell), false) => {
                     (spell.may_refuse_us.end, spell.must_refuse_us.end) = (known_us, shard.position_us)
@@ -65,7 +65,7 @@ impl World<'_> {
             return Err(Violation::NeedlessPause(format!(
                 "{:?} at {} s",
                 cluster.pause,
-                self.now_us / SECOND
+                self.now_us.since_zero().as_secs()
             )));
         }
         Ok(())

@@ -6,6 +6,7 @@ use crosstap_cluster::settings::Tuning;
 use crosstap_cluster::state::ClusterState;
 use crosstap_cluster::worker::{Done, Finished, Job, Scratch, Workers};
 use crosstap_protocol::ids::ShardId;
+use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 
 use crate::ends::{Ends, WorkersEnds};
 use crate::workload::HASH_KEY;
@@ -27,13 +28,13 @@ pub struct Threads {
     running: Vec<Option<Running>>,
     scratch: Scratch,
     ends: WorkersEnds,
-    step_us: u64,
+    step_us: Micros,
 }
 
 struct Running {
     finished: Finished,
-    began_us: u64,
-    takes_us: u64,
+    began_us: SteadyTime,
+    takes_us: Micros,
 }
 
 impl Threads {
@@ -52,10 +53,10 @@ impl Threads {
     pub fn act(
         &mut self,
         thread: usize,
-        now_us: u64,
+        now_us: SteadyTime,
         speed: Speed,
         ends: &mut Ends,
-        observe: impl FnOnce(ShardId, u64),
+        observe: impl FnOnce(ShardId, CaptureTime),
     ) -> bool {
         let running = &mut self.running[thread];
         if let Some(job) = self.jobs.pop_front() {
@@ -71,7 +72,8 @@ impl Threads {
             let takes_us = packets as f64 * speed.us_per_packet
                 + packets.min(1) as f64 * speed.us_per_step
                 + delta_bytes as f64 * speed.cut_us_per_byte;
-            *running = Some(Running { finished, began_us: now_us, takes_us: takes_us as u64 });
+            *running =
+                Some(Running { finished, began_us: now_us, takes_us: Micros::from_micros(takes_us as u64) });
         } else {
             return false;
         }

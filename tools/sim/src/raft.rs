@@ -10,21 +10,22 @@ use crosstap_cluster::node::Input;
 use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_protocol::admin::{Admin, AdminCommand};
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, Micros, SECOND, SteadyTime};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::network::Party;
+use crate::time::RandomTimes;
 use crate::world::{Event, World};
 
 /// A node goes on naming a leader for this long after it last heard from it.
-const LEADER_MEMORY_US: u64 = 1100 * MILLISECOND;
+const LEADER_MEMORY_US: Micros = Micros::from_millis(1100);
 
 pub struct Raft {
     pub cluster: Arc<ClusterState>,
     pub leader: Option<usize>,
     /// When the next leader is elected, while this one lacks a majority.
-    pub election_us: Option<u64>,
+    pub election_us: Option<SteadyTime>,
     /// The leader stays, but takes no entry, as if it were overloaded.
     pub is_stalled: bool,
     /// Also those that never arrived.
@@ -73,7 +74,10 @@ impl World<'_> {
         if self.raft.leader.is_some_and(|leader| self.has_majority(leader)) {
             self.raft.election_us = None;
         } else if self.now_us
-            >= *self.raft.election_us.get_or_insert(self.now_us + self.rng.random_range(SECOND..2 * SECOND))
+            >= *self
+                .raft
+                .election_us
+                .get_or_insert(self.now_us + self.rng.random_duration(SECOND..2 * SECOND))
         {
             let candidates: Vec<_> =
                 (0..self.scenario.voters()).filter(|&node| self.has_majority(node)).collect();
@@ -83,8 +87,8 @@ impl World<'_> {
         }
         for node in 0..self.hosts.len() {
             let (leader, now_us, cluster) = (self.leader_for(node), self.now_us, self.raft.cluster.clone());
-            let delay_us =
-                leader.map_or(0, |leader| self.network.delay_us(Party::Node(leader), Party::Node(node)));
+            let delay_us = leader
+                .map_or(Micros::ZERO, |leader| self.network.delay_us(Party::Node(leader), Party::Node(node)));
             let host = &mut self.hosts[node];
             let Some(process) = &mut host.process else { continue };
             if leader.is_some() {
@@ -110,9 +114,9 @@ impl World<'_> {
         self.raft.proposals += 1;
         let Some(leader) = self.leader_for(node).filter(|&leader| self.calls(node, leader)) else { return };
         let delay_us = self.network.delay_us(Party::Node(node), Party::Node(leader))
-            + self.rng.random_range(0..50 * MILLISECOND);
+            + self.rng.random_duration(Micros::ZERO..50 * MILLISECOND);
         if self.rng.random_bool(0.03) {
-            let much_later_us = self.rng.random_range(0..5 * SECOND);
+            let much_later_us = self.rng.random_duration(Micros::ZERO..5 * SECOND);
             self.schedule(much_later_us, Event::Append(command.clone()));
         }
         self.repeat_later(&command);

@@ -11,6 +11,7 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_slice::runs;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 use crosstap_verify::Summaries;
 
 use crate::ends::End;
@@ -20,7 +21,7 @@ use crate::world::World;
 #[derive(Default)]
 pub struct Declarations {
     /// By tap, the capture time for which the cluster state has declared it, each with the version that did so.
-    spans: Vec<Vec<(u64, Range<u64>)>>,
+    spans: Vec<Vec<(u64, Range<CaptureTime>)>>,
 }
 
 impl Declarations {
@@ -30,12 +31,12 @@ impl Declarations {
         for (spans, tap) in self.spans.iter_mut().zip(cluster.taps.iter()) {
             spans.pop_if(|(version, _)| *version == tap.declared_version);
             spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from_us));
-            let until_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX);
+            let until_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
             spans.push((tap.declared_version, tap.from_us..until_us));
         }
     }
 
-    fn cover(&self, tap: usize, time_us: u64) -> bool {
+    fn cover(&self, tap: usize, time_us: CaptureTime) -> bool {
         self.spans.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time_us)))
     }
 }
@@ -49,7 +50,7 @@ pub struct Reference {
     /// Keys with packets that a tap sent after the time of its retirement, and that got no answer.
     pub undecided: BTreeSet<FlowKey>,
     /// By key, the time of each packet that is certain not to be counted, and its tap.
-    left_out: BTreeMap<FlowKey, Vec<(u64, TapId)>>,
+    left_out: BTreeMap<FlowKey, Vec<(CaptureTime, TapId)>>,
     /// Whether an order put the end of all feeds in time that shards had already passed.
     pub ends_in_the_past: bool,
 }
@@ -67,12 +68,12 @@ impl Reference {
             unacked.extend(agent.unacked.iter().map(|&(step_us, shard)| (agent.tap, step_us, shard)));
         }
 
-        let mut steps: BTreeMap<u64, Vec<(TapId, &[u8])>> = BTreeMap::new();
+        let mut steps: BTreeMap<CaptureTime, Vec<(TapId, &[u8])>> = BTreeMap::new();
         let (mut undecided, mut left_out) = (BTreeSet::new(), BTreeMap::<_, Vec<_>>::new());
         for (tap, batch) in
             batches.iter().enumerate().flat_map(|(tap, all)| all.iter().map(move |b| (tap, b)))
         {
-            let step_us = layout.floor(batch.to_us - 1);
+            let step_us = layout.floor(batch.to_us - MICROSECOND);
             let step = steps.entry(step_us).or_default();
             for slice in &batch.slices {
                 let id = (tap, step_us, slice.shard);
@@ -108,7 +109,7 @@ impl Reference {
                 tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, slices, &mut kept);
             }
             ends.for_each(|end| tracker.finish(end.at_us, &mut kept));
-            tracker.finish(end_us.unwrap_or(0), &mut kept);
+            tracker.finish(end_us.unwrap_or(CaptureTime::ZERO), &mut kept);
             (records, exporter)
         };
         let mut histories =
@@ -121,7 +122,8 @@ impl Reference {
             });
         let (records, mut exporter) = track(&BTreeSet::new());
         let files = seal("reference", vec![exporter.cut()]);
-        let summaries = Summaries::of(files.iter().map(|file| (file.path.as_str(), &file.bytes[..], 0)));
+        let summaries =
+            Summaries::of(files.iter().map(|file| (file.path.as_str(), &file.bytes[..], CaptureTime::ZERO)));
         Reference {
             records,
             with_other_ends,

@@ -1,23 +1,24 @@
 //! An operator who replaces disks, going only by what `status` says.
 
 use crosstap_protocol::status::Status;
-use crosstap_timing::SECOND;
+use crosstap_timing::{MICROSECOND, SECOND};
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::{QUANTUM_US, World};
 
 /// Asks as `crosstap status` does, again and again, until the answer is the one that is wanted.
 fn await_status(world: &mut World, is_wanted: fn(&Status) -> bool) {
-    let (mut since, until_us) = (world.steady() + 1, world.now_us + 60 * SECOND);
+    let (mut since, until_us) = (world.now_us + MICROSECOND, world.now_us + 60 * SECOND);
     loop {
         world.run_until(world.now_us + QUANTUM_US).unwrap();
         assert!(world.now_us < until_us && !world.raft.cluster.is_finished(), "there is no go-ahead");
         let leader = world.raft.leader.and_then(|leader| world.hosts[leader].process.as_ref());
         if let Some(node) = leader.map(|process| &process.node).filter(|node| node.has_heard_all_since(since))
         {
-            let asked = std::mem::replace(&mut since, world.steady() + 1);
+            let asked = std::mem::replace(&mut since, world.now_us + MICROSECOND);
             if is_wanted(&node.status_since(asked)) {
                 return;
             }
@@ -40,7 +41,7 @@ fn replace_disks_in_turn(is_go_ahead: fn(&Status) -> bool) {
         };
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        world.run_until(30 * SECOND).unwrap();
+        world.run_until(at(30)).unwrap();
         for node in 0..nodes {
             world.begin(Fault { at_us: world.now_us, for_us: SECOND / 10, kind, node: Some(node), tap: 0 });
             await_status(&mut world, is_go_ahead);
@@ -73,10 +74,10 @@ fn what_a_dead_node_held_is_copied_again_after_10_s() {
     };
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    world.run_until(30 * SECOND).unwrap();
+    world.run_until(at(30)).unwrap();
     world.kill(4);
     // The failure timeout comes first, and then a look for what is lacking and one for what has been copied.
-    world.run_until(44 * SECOND).unwrap();
+    world.run_until(at(44)).unwrap();
     for object in world.raft.cluster.objects() {
         let has = |node: usize| world.hosts[node].disk.packs.values().flatten().any(|o| o.matches(object));
         assert!((0..4).filter(|&node| has(node)).count() >= 2, "one copy of {object:?}");

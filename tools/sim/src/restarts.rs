@@ -4,14 +4,15 @@ use crosstap_timing::SECOND;
 
 use crate::run;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 
 /// The tap is silent for 22 s of its `max-lag` of 30 s. The 15 s before that are the node's own outage.
 #[test]
 fn an_outage_before_a_wait_is_not_held_against_the_tap_after_a_second_restart() {
     let faults =
         [(Kind::Kill, 20, 15), (Kind::OneWay, 34, 11), (Kind::TapStall, 40, 16), (Kind::Kill, 45, 3)];
-    let fault = |(kind, at, length)| Fault {
-        at_us: at * SECOND,
+    let fault = |(kind, start, length)| Fault {
+        at_us: at(start),
         for_us: length * SECOND,
         kind,
         node: Some(0),

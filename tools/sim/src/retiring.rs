@@ -4,16 +4,22 @@ use crosstap_export::decode_records;
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
-use crosstap_timing::SECOND;
+use crosstap_timing::{DAY, SECOND};
 
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
 /// Each fault is its kind, and its start and length in seconds.
 fn scenario(faults: &[(Kind, u64, u64)]) -> Scenario {
-    let fault =
-        |&(kind, at, length)| Fault { at_us: at * SECOND, for_us: length * SECOND, kind, node: None, tap: 0 };
+    let fault = |&(kind, start, length)| Fault {
+        at_us: at(start),
+        for_us: length * SECOND,
+        kind,
+        node: None,
+        tap: 0,
+    };
     let mut scenario = Scenario {
         profile: "carrier,packets=20,data=30%,taps=3,pps=200,duration=130s".into(),
         storm: true,
@@ -30,17 +36,17 @@ fn assert_holds_from(second: u64, scenario: &Scenario, prepare: impl FnOnce(&mut
     let workload = Workload::new(scenario);
     let mut world = World::new(scenario, &workload, false);
     prepare(&mut world);
-    world.run_until(second * SECOND).unwrap();
+    world.run_until(at(second)).unwrap();
     world.orders.push(Admin::RetireTap(workload.tap_names[0].clone()));
     world.run().unwrap();
     let mut others = world.agents.iter().filter(|agent| agent.tap != 0).flat_map(|agent| &agent.acks);
     assert!(others.all(|ack| ack.status == AckStatus::Counted), "another tap's packets were refused");
 
-    let (order_us, mut counts) = (world.capture_time_us(second * SECOND), [0, 0]);
+    let (order_us, mut counts) = (world.capture_time_us(at(second)), [0, 0]);
     let window_us = scenario.rules.resume_window_us + 2 * SECOND;
     let mut check = |record: Record| {
         let is_marked = record.missing_taps.contains(&0);
-        if (world.capture_time_us(20 * SECOND)..order_us).contains(&record.first_seen_us) {
+        if (world.capture_time_us(at(20))..order_us).contains(&record.first_seen_us) {
             assert!(is_marked, "the retirement is dated before its order");
             counts[0] += 1;
         } else if record.first_seen_us > order_us + window_us {
@@ -68,20 +74,20 @@ fn a_retirement_is_not_dated_back_by_a_restart_while_no_tap_is_heard() {
 
 #[test]
 fn nor_forward_to_the_wall_clock_if_the_traffic_is_old() {
-    assert_holds_from(90, &Scenario { replay_age_us: 30 * 86_400 * SECOND, ..scenario(&RESTART) }, |_| {});
+    assert_holds_from(90, &Scenario { replay_age_us: 30 * DAY, ..scenario(&RESTART) }, |_| {});
 }
 
 #[test]
 fn nor_if_the_order_comes_before_the_shards_are_loaded() {
-    assert_holds_from(80, &Scenario { replay_age_us: 30 * 86_400 * SECOND, ..scenario(&RESTART) }, |_| {});
+    assert_holds_from(80, &Scenario { replay_age_us: 30 * DAY, ..scenario(&RESTART) }, |_| {});
 }
 
 #[test]
 fn nor_by_a_leader_without_shards() {
-    let scenario = Scenario { replay_age_us: 30 * 86_400 * SECOND, ..scenario(&RESTART) };
+    let scenario = Scenario { replay_age_us: 30 * DAY, ..scenario(&RESTART) };
     assert_holds_from(90, &scenario, |world| {
         world.orders.push(Admin::DrainNode(world.raft.cluster.members[0].spec.name.clone()));
-        world.run_until(88 * SECOND).unwrap();
+        world.run_until(at(88)).unwrap();
         assert_eq!(world.raft.cluster.shard_counts()[0], 0);
         world.raft.leader = Some(0);
     });

@@ -1,24 +1,25 @@
 //! An agent that is paused between sealing a batch and sending it. See journal/bugs/paused-as-it-seals.md.
 
 use crosstap_export::{Labels, decode_records};
-use crosstap_timing::{DEFAULT_MAX_LAG_US, SECOND};
+use crosstap_timing::{DEFAULT_MAX_LAG_US, MICROSECOND, Micros, SECOND};
 
 use crate::scenario::Scenario;
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
-const DEADLINE_US: u64 = 30 * SECOND;
+const DEADLINE_US: Micros = Micros::from_secs(30);
 
 /// The records of that batch that reach the sink late, and how many records `status` counts as late.
-fn late_and_counted(max_lag_us: u64) -> (u64, u64) {
+fn late_and_counted(max_lag_us: Micros) -> (u64, u64) {
     let profile = "carrier,packets=20,data=30%,taps=3,pps=600,duration=90s".into();
     let mut scenario = Scenario { profile, ..Scenario::calm(1, 3, 3, 8) };
     scenario.tuning.max_lag_us = max_lag_us;
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    world.run_until(31 * SECOND).unwrap();
-    let end_us = scenario.layout.ceil(world.capture_time_us(31 * SECOND) + 1);
-    let sealed_us = 31 * SECOND + (end_us - world.capture_time_us(31 * SECOND));
+    world.run_until(at(31)).unwrap();
+    let end_us = scenario.layout.ceil(world.capture_time_us(at(31)) + MICROSECOND);
+    let sealed_us = at(31) + (end_us - world.capture_time_us(at(31)));
     world.run_until(sealed_us - SECOND / 10).unwrap();
     world.agents[0].stalled_until_us = sealed_us + 40 * SECOND;
     world.run_until(sealed_us + SECOND / 10).unwrap();
@@ -29,7 +30,7 @@ fn late_and_counted(max_lag_us: u64) -> (u64, u64) {
     let mut late = 0;
     for (_, (bytes, at_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let count = |record: crosstap_record::Record| {
-            let is_of_batch = scenario.layout.ceil(record.last_seen_us + 1) == end_us;
+            let is_of_batch = scenario.layout.ceil(record.last_seen_us + MICROSECOND) == end_us;
             late += u64::from(is_of_batch && *at_us > sealed_us + DEADLINE_US);
         };
         decode_records(bytes.clone(), &mut Labels::default(), count).unwrap();

@@ -4,24 +4,25 @@ use std::ops::Range;
 
 use crosstap_conntrack::{Period, Schedule};
 use crosstap_protocol::admin::{MaxLag, SettingsChange};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 use crosstap_verify::Deadline;
 
 use crate::Violation;
 use crate::silence::RECONNECT_US;
+use crate::time::FOR_EVER;
 use crate::world::World;
 
 /// New timeouts hold no later than this after what is committed, apart from the rest of a batch.
-const TIMEOUTS_DELAY_US: u64 = 5 * SECOND;
+const TIMEOUTS_DELAY_US: Micros = Micros::from_secs(5);
 /// Nodes learn of an order within this time, also from a slow disk.
-const NEWS_US: u64 = 2 * SECOND;
+const NEWS_US: Micros = Micros::from_secs(2);
 
 /// An order that has been applied.
 pub struct AppliedChange {
-    at_us: u64,
+    at_us: SteadyTime,
     change: SettingsChange,
     /// The capture time from which the cluster state says that the timeouts hold.
-    from_us: u64,
+    from_us: CaptureTime,
 }
 
 impl World<'_> {
@@ -35,7 +36,8 @@ impl World<'_> {
         if ordered != cluster.settings.schedule
             || (ordered.latest() != before && !allowed_us.contains(&from_us))
         {
-            let shown = format!("after {change:?} at {committed_us}: {:?}", cluster.settings.schedule);
+            let shown =
+                format!("after {change:?} at {}: {:?}", committed_us.as_micros(), cluster.settings.schedule);
             self.violation = Some(Violation::WrongSettings(shown));
         }
     }
@@ -58,7 +60,7 @@ impl World<'_> {
     }
 
     /// For each backdated order: the capture time from which it holds, and the deadline without it and later ones.
-    pub fn deadlines_before_backdated_orders(&self) -> Vec<(u64, Deadline)> {
+    pub fn deadlines_before_backdated_orders(&self) -> Vec<(CaptureTime, Deadline)> {
         let is_backdated = |(_, applied): &(usize, &AppliedChange)| {
             applied.change.idle_timeout_us.is_some() && applied.from_us < self.capture_time_us(applied.at_us)
         };
@@ -70,7 +72,7 @@ impl World<'_> {
 
     pub fn deadline_after(&self, changes: &[AppliedChange]) -> Deadline {
         let mut deadline = Deadline::default();
-        deadline.order_idle_timeout(0, self.scenario.rules.idle_timeout_us);
+        deadline.order_idle_timeout(CaptureTime::ZERO, self.scenario.rules.idle_timeout_us);
         for &AppliedChange { change, from_us, .. } in changes {
             change
                 .idle_timeout_us
@@ -82,33 +84,33 @@ impl World<'_> {
 
     /// For each order of an idle timeout: from the capture time from which it holds, until it was given. That is
     /// empty unless the shards were waiting.
-    pub fn backdated_orders_us(&self) -> impl Iterator<Item = Range<u64>> {
+    pub fn backdated_orders_us(&self) -> impl Iterator<Item = Range<CaptureTime>> {
         let orders = self.changes.iter().filter(|applied| applied.change.idle_timeout_us.is_some());
         orders.map(|applied| applied.from_us..self.capture_time_us(applied.at_us))
     }
 
     /// Each value of `max-lag`, with the time from which it held.
-    pub fn max_lags_us(&self) -> Vec<(u64, u64)> {
+    pub fn max_lags_us(&self) -> Vec<(SteadyTime, Micros)> {
         let configured_us = self.scenario.tuning.max_lag_us;
         let changed = self.changes.iter().filter_map(|applied| match applied.change.max_lag? {
             MaxLag::Micros(max_lag_us) => Some((applied.at_us, max_lag_us)),
             MaxLag::FromFile => Some((applied.at_us, configured_us)),
         });
-        [(0, configured_us)].into_iter().chain(changed).collect()
+        [(SteadyTime::ZERO, configured_us)].into_iter().chain(changed).collect()
     }
 
-    pub fn shortest_max_lag_us(&self) -> u64 {
-        self.max_lags_us().into_iter().map(|(_, max_lag_us)| max_lag_us).fold(u64::MAX, u64::min)
+    pub fn shortest_max_lag_us(&self) -> Micros {
+        self.max_lags_us().into_iter().map(|(_, max_lag_us)| max_lag_us).fold(Micros::MAX, Ord::min)
     }
 
     /// When a tap that falls silent at `from_us`, and is `behind_us` late already, reaches `max-lag`: at the
     /// earliest and at the latest, since nodes take a moment to learn of a change.
-    pub fn max_lag_reached_us(&self, from_us: u64, behind_us: u64) -> (u64, u64) {
-        let due_us = |max_lag_us: u64| (from_us + max_lag_us).saturating_sub(behind_us);
+    pub fn max_lag_reached_us(&self, from_us: SteadyTime, behind_us: Micros) -> (SteadyTime, SteadyTime) {
+        let due_us = |max_lag_us: Micros| (from_us + max_lag_us).saturating_sub(behind_us);
         let values = self.max_lags_us();
-        let (mut earliest_us, mut latest_us) = (u64::MAX, u64::MAX);
+        let (mut earliest_us, mut latest_us) = (SteadyTime::MAX, SteadyTime::MAX);
         for (at, &(since_us, max_lag_us)) in values.iter().enumerate() {
-            let until_us = values.get(at + 1).map_or(u64::MAX / 2, |&(next_us, _)| next_us);
+            let until_us = values.get(at + 1).map_or(SteadyTime::ZERO + FOR_EVER, |&(next_us, _)| next_us);
             let reached_us = due_us(max_lag_us).max(since_us.saturating_sub(RECONNECT_US));
             if reached_us < until_us + NEWS_US {
                 earliest_us = earliest_us.min(reached_us);

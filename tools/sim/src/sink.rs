@@ -2,16 +2,17 @@
 
 use bytes::Bytes;
 use crosstap_cluster::node::{Input, RequestId};
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, Micros, SteadyTime};
 use rand::Rng;
 
 use crate::Violation;
 use crate::host::ProcessId;
 use crate::network::Party;
+use crate::time::RandomTimes;
 use crate::world::{Event, World};
 
 /// The default of `AWS_TIMEOUT`.
-const TIMEOUT_US: u64 = 10 * SECOND;
+const TIMEOUT_US: Micros = Micros::from_secs(10);
 
 pub struct Upload {
     pub from: ProcessId,
@@ -27,7 +28,7 @@ pub struct SinkLink {
     /// `None` is no limit.
     pub bytes_per_second: Option<f64>,
     /// The time that the sink takes to answer, beyond the usual.
-    pub delay_us: u64,
+    pub delay_us: Micros,
     /// A node that cannot reach the sink.
     pub unreachable_from: Option<usize>,
     transfers: Vec<Transfer>,
@@ -38,11 +39,11 @@ pub struct SinkLink {
 struct Transfer {
     upload: Upload,
     left_bytes: f64,
-    deadline_us: u64,
+    deadline_us: SteadyTime,
 }
 
 impl World<'_> {
-    pub fn start_upload(&mut self, upload: Upload, allowance_us: u64) {
+    pub fn start_upload(&mut self, upload: Upload, allowance_us: Micros) {
         if self.sink_link.bytes_per_second.is_some() && self.reaches_sink(upload.from.node) {
             let (left_bytes, deadline_us) =
                 (upload.bytes.len() as f64, self.now_us + allowance_us.max(TIMEOUT_US));
@@ -52,9 +53,9 @@ impl World<'_> {
         }
     }
 
-    pub fn step_sink_link(&mut self, elapsed_us: u64) {
+    pub fn step_sink_link(&mut self, elapsed_us: Micros) {
         let mut transfers = std::mem::take(&mut self.sink_link.transfers);
-        let capacity = self.sink_link.bytes_per_second.unwrap_or(f64::INFINITY) * elapsed_us as f64 / 1e6;
+        let capacity = self.sink_link.bytes_per_second.unwrap_or(f64::INFINITY) * elapsed_us.as_secs_f64();
         let share = capacity / transfers.len() as f64;
         transfers.retain(|transfer| !self.has_died(transfer.upload.from));
         for mut transfer in transfers {
@@ -64,7 +65,11 @@ impl World<'_> {
                 self.await_answer(transfer.upload);
             } else if self.now_us >= transfer.deadline_us {
                 let Upload { from, request, .. } = transfer.upload;
-                self.post(from, 0, Input::Published { request, durable: false, held_us: 0 });
+                self.post(
+                    from,
+                    Micros::ZERO,
+                    Input::Published { request, durable: false, held_us: Micros::ZERO },
+                );
             } else {
                 self.sink_link.transfers.push(transfer);
             }
@@ -72,7 +77,7 @@ impl World<'_> {
     }
 
     fn await_answer(&mut self, upload: Upload) {
-        let delay_us = self.sink_link.delay_us + self.rng.random_range(0..200 * MILLISECOND);
+        let delay_us = self.sink_link.delay_us + self.rng.random_duration(Micros::ZERO..200 * MILLISECOND);
         self.schedule(delay_us, Event::Upload(upload));
     }
 
@@ -87,9 +92,12 @@ impl World<'_> {
         }
         // An upload can succeed without its sender learning of it.
         let durable = arrives && self.rng.random_bool(0.98);
-        let held_us =
-            self.sink.get(&path).filter(|_| may_be_there).map_or(0, |&(_, at_us)| self.now_us - at_us);
-        self.post(from, 0, Input::Published { request, durable, held_us });
+        let held_us = self
+            .sink
+            .get(&path)
+            .filter(|_| may_be_there)
+            .map_or(Micros::ZERO, |&(_, at_us)| self.now_us - at_us);
+        self.post(from, Micros::ZERO, Input::Published { request, durable, held_us });
         Ok(())
     }
 

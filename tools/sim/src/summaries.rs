@@ -6,6 +6,7 @@ use crosstap_packet::{Packet, Parser};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{PartialReason, Record};
 use crosstap_slice::Sharding;
+use crosstap_timing::CaptureTime;
 use crosstap_verify::{Arrival, Closings, PacketTimes, Summaries};
 
 use crate::Violation;
@@ -21,10 +22,13 @@ pub fn check(
     closings: &Closings,
     reference: &Reference,
 ) -> Result<(), Violation> {
-    let files = world.sink.iter().map(|(path, (bytes, arrived_us))| (path.as_str(), &bytes[..], *arrived_us));
+    let files = world
+        .sink
+        .iter()
+        .map(|(path, (bytes, arrived_us))| (path.as_str(), &bytes[..], world.capture_time_us(*arrived_us)));
     let summaries = Summaries::of(files).map_err(Violation::Misbooked)?;
     // What an operator has given up was booked in part.
-    if world.abandoned_before_us > 0 {
+    if world.abandoned_before_us > CaptureTime::ZERO {
         return Ok(());
     }
     let mut differences =
@@ -34,7 +38,9 @@ pub fn check(
             is_whole(world, records) && !reference.ends_in_the_past && reference.undecided.is_empty();
         let mut gaps_us: Vec<_> = possible_gaps(world).into_iter().map(|gap| gap.span_us).collect();
         gaps_us.extend(world.pauses.spans_us());
-        gaps_us.extend((world.scenario.cramped || world.bug.is_some()).then_some(0..u64::MAX));
+        gaps_us.extend(
+            (world.scenario.cramped || world.bug.is_some()).then_some(CaptureTime::ZERO..CaptureTime::MAX),
+        );
         differences.extend(match world.figures.is_whole {
             true => summaries.differences(&reference.summaries, &world.early_exports().waits),
             false => summaries.differences_in_traffic(&reference.summaries, &gaps_us, records),
@@ -48,7 +54,10 @@ pub fn check(
         summaries.arrivals(records.iter().copied(), &packet_times(world), closings, &world.deadline());
     worst(arrivals.into_iter().filter_map(|Arrival { time_us, arrived_us, allowed_us }| {
         let overdue = deadlines.delay_us(time_us, allowed_us, arrived_us).err()?;
-        Some(overdue.into_violation(Violation::LateSummary, &format!("what happened at {time_us}")))
+        Some(
+            overdue
+                .into_violation(Violation::LateSummary, &format!("what happened at {}", time_us.as_micros())),
+        )
     }))
 }
 

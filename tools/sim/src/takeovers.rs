@@ -1,15 +1,16 @@
 //! Agents that are replaced by successors, alone and in an upgrade.
 
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{MICROSECOND, MILLISECOND, Micros, SECOND, SteadyTime};
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
 const TAPS: usize = 3;
-const BEGIN_US: u64 = 20 * SECOND;
+const BEGIN_US: SteadyTime = at(20);
 
 fn scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
     Scenario {
@@ -37,7 +38,7 @@ fn has_acks(world: &World, status: AckStatus) -> bool {
 /// With no gap, the checks have held every record against the run without faults.
 fn assert_seamless(world: &World) {
     let faults = &world.scenario.faults;
-    (0..TAPS as u16).for_each(|tap| assert_eq!(world.raft.cluster.gap_us(tap), 0, "{faults:?}"));
+    (0..TAPS as u16).for_each(|tap| assert_eq!(world.raft.cluster.gap_us(tap), Micros::ZERO, "{faults:?}"));
     assert!(world.give_ups.is_empty(), "{faults:?}");
     assert!(world.agents.iter().all(|agent| agent.rejection.is_none()), "{faults:?}");
     assert!(!has_acks(world, AckStatus::Refused) && !has_acks(world, AckStatus::Dropped), "{faults:?}");
@@ -91,7 +92,7 @@ fn a_fault_of_the_nodes_at_any_moment_of_a_takeover_leaves_no_gap() {
 
 #[test]
 fn a_successor_whose_predecessor_has_died_registers_before_the_tap_is_given_up_on() {
-    let death = Fault { at_us: BEGIN_US, for_us: 0, kind: Kind::TapDies, node: None, tap: 0 };
+    let death = Fault { at_us: BEGIN_US, for_us: Micros::ZERO, kind: Kind::TapDies, node: None, tap: 0 };
     let operate = |world: &mut World| {
         world.run_until(BEGIN_US + SECOND).unwrap();
         world.start_successor(0);
@@ -99,7 +100,7 @@ fn a_successor_whose_predecessor_has_died_registers_before_the_tap_is_given_up_o
         assert_eq!(world.raft.cluster.taps[0].incarnation, 2);
     };
     play(&scenario(0, vec![death]), operate, |world| {
-        assert!(world.give_ups.is_empty() && world.raft.cluster.gap_us(0) > 0);
+        assert!(world.give_ups.is_empty() && world.raft.cluster.gap_us(0) > Micros::ZERO);
     });
 }
 
@@ -133,7 +134,9 @@ fn an_upgrade_leaves_no_gap_although_the_new_agents_have_discarded_committed_tim
 #[test]
 fn time_that_a_new_agent_has_discarded_before_it_was_committed_is_a_gap_and_is_not_called_lost() {
     upgrade(15, 12, |world| {
-        assert!((0..TAPS as u16).all(|tap| (1..20 * SECOND).contains(&world.raft.cluster.gap_us(tap))));
+        assert!(
+            (0..TAPS as u16).all(|tap| (MICROSECOND..20 * SECOND).contains(&world.raft.cluster.gap_us(tap)))
+        );
         assert!(!has_acks(world, AckStatus::Refused) && !has_acks(world, AckStatus::Dropped));
     });
 }

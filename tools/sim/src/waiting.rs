@@ -4,9 +4,12 @@ use std::collections::BTreeSet;
 
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::{DEFAULT_MAX_LAG_US, ELECTION_MAX_US, MILLISECOND, SECOND, SteadyTime};
+use crosstap_timing::{
+    CaptureTime, DEFAULT_MAX_LAG_US, ELECTION_MAX_US, MILLISECOND, Micros, SECOND, SteadyTime,
+};
 
 use crate::scenario::{Fault, Kind, Scenario};
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 use crate::{Figures, check};
@@ -19,11 +22,11 @@ struct Outcome {
     /// The site in which the first fault's node is.
     site: usize,
     /// When the cluster first gave a tap up.
-    first_give_up_us: Option<u64>,
+    first_give_up_us: Option<SteadyTime>,
     /// As `status` counts them.
     late_records: u64,
     /// The longest time without a new record file.
-    longest_wait_us: u64,
+    longest_wait_us: Micros,
 }
 
 /// Each fault is its kind, its node (`None` is the leader), and its start and length in seconds.
@@ -31,19 +34,19 @@ fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
     play_with(DEFAULT_MAX_LAG_US, faults)
 }
 
-fn play_with(max_lag_us: u64, faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
+fn play_with(max_lag_us: Micros, faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
     play_faults(max_lag_us, faults.iter().map(fault).collect())
 }
 
-fn fault(&(kind, node, at, length): &(Kind, Option<usize>, u64, u64)) -> Fault {
-    Fault { at_us: at * SECOND, for_us: length * SECOND, kind, node, tap: 0 }
+fn fault(&(kind, node, start, length): &(Kind, Option<usize>, u64, u64)) -> Fault {
+    Fault { at_us: at(start), for_us: length * SECOND, kind, node, tap: 0 }
 }
 
-fn play_faults(max_lag_us: u64, faults: Vec<Fault>) -> Outcome {
+fn play_faults(max_lag_us: Micros, faults: Vec<Fault>) -> Outcome {
     play_scenario(&scenario(max_lag_us, faults))
 }
 
-fn scenario(max_lag_us: u64, faults: Vec<Fault>) -> Scenario {
+fn scenario(max_lag_us: Micros, faults: Vec<Fault>) -> Scenario {
     let mut scenario = Scenario {
         sites: 3,
         profile: "carrier,packets=20,data=30%,taps=6,pps=200,duration=110s".into(),
@@ -67,7 +70,10 @@ fn play_scenario(scenario: &Scenario) -> Outcome {
     let waits = arrivals_us.iter().zip(arrivals_us.iter().skip(1)).map(|(&last, &next)| next - last);
     Outcome {
         figures: world.figures,
-        given_up: taps.filter(|(_, tap)| tap.given_up_us > 0).map(|(tap, _)| tap % 3).collect(),
+        given_up: taps
+            .filter(|(_, tap)| tap.given_up_us > CaptureTime::ZERO)
+            .map(|(tap, _)| tap % 3)
+            .collect(),
         refused: refused.map(|agent| agent.tap % 3).collect(),
         site: world.begun[0].node.unwrap() % 3,
         first_give_up_us: world.give_ups.first().map(|give_up| give_up.at_us),
@@ -89,8 +95,8 @@ fn assert_only_early(Outcome { figures, given_up, refused, late_records, .. }: O
 
 #[test]
 fn a_tap_that_stalls_for_4_s_marks_nothing() {
-    for at in 30..33 {
-        assert_nothing_lost(play(&[(Kind::TapStall, None, at, 4)]));
+    for start in 30..33 {
+        assert_nothing_lost(play(&[(Kind::TapStall, None, start, 4)]));
     }
 }
 
@@ -123,7 +129,7 @@ fn a_site_that_is_cut_off_for_20_s_costs_no_packet_and_no_deadline() {
 
 /// The site's nodes have a batch from every tap, and have not committed it.
 fn cut_after_a_batch(seconds: u64) -> Fault {
-    Fault { at_us: 32_050 * MILLISECOND, ..fault(&(Kind::CutSite, None, 0, seconds)) }
+    Fault { at_us: SteadyTime::from_millis(32_050), ..fault(&(Kind::CutSite, None, 0, seconds)) }
 }
 
 #[test]
@@ -146,9 +152,9 @@ fn a_long_site_cut_keeps_the_deadline_with_the_default_max_lag() {
 }
 
 /// The node has the tap's last batch, and has not committed it.
-fn play_a_kill_as_a_tap_stalls(max_lag_us: u64) -> Outcome {
+fn play_a_kill_as_a_tap_stalls(max_lag_us: Micros) -> Outcome {
     let faults = [(Kind::TapStall, None, 0, 45), (Kind::Kill, None, 0, 60)];
-    let faults = faults.iter().map(|each| Fault { at_us: 32_050 * MILLISECOND, ..fault(each) });
+    let faults = faults.iter().map(|each| Fault { at_us: SteadyTime::from_millis(32_050), ..fault(each) });
     play_faults(max_lag_us, faults.collect())
 }
 
@@ -187,7 +193,7 @@ fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
     let scenario = scenario(60 * SECOND, vec![fault(&(Kind::TapStall, None, 31, 45))]);
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    world.run_until(56_200 * MILLISECOND).unwrap();
+    world.run_until(SteadyTime::from_millis(56_200)).unwrap();
     world.begin(Fault { at_us: world.now_us, ..fault(&(Kind::Kill, None, 0, 60)) });
     // The deadline's budget has 3.9 s for a failover, of which the new leader needs a heartbeat.
     world.raft.election_us = Some(world.now_us + 3650 * MILLISECOND);
@@ -196,14 +202,14 @@ fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
 }
 
 /// The leader is killed at several moments around the give-up, and the next is elected after `election_us`.
-fn late_records_as_the_default_wait_ends(election_us: u64) -> u64 {
+fn late_records_as_the_default_wait_ends(election_us: Micros) -> u64 {
     // A tap that stalls at the end of a batch is given up on latest.
-    let stall = Fault { at_us: 31_900 * MILLISECOND, ..fault(&(Kind::TapStall, None, 0, 45)) };
+    let stall = Fault { at_us: SteadyTime::from_millis(31_900), ..fault(&(Kind::TapStall, None, 0, 45)) };
     let scenario = scenario(DEFAULT_MAX_LAG_US, vec![stall]);
     let workload = Workload::new(&scenario);
     let late_records = |at_ms: u64| {
         let mut world = World::new(&scenario, &workload, false);
-        world.run_until(at_ms * MILLISECOND).unwrap();
+        world.run_until(SteadyTime::from_millis(at_ms)).unwrap();
         world.begin(Fault { at_us: world.now_us, ..fault(&(Kind::Kill, None, 0, 60)) });
         world.raft.election_us = Some(world.now_us + election_us);
         world.run().unwrap();
@@ -240,8 +246,11 @@ fn a_nodes_links_may_all_go_dead_unnoticed_while_a_tap_falls_behind() {
 
 fn cut_a_node_off_as_a_tap_falls_behind(stores_outlast_cuts: bool) {
     let late_records = |at_ms| {
-        let cut =
-            Fault { at_us: at_ms * MILLISECOND, for_us: SECOND, ..fault(&(Kind::OneWay, Some(1), 0, 0)) };
+        let cut = Fault {
+            at_us: SteadyTime::from_millis(at_ms),
+            for_us: SECOND,
+            ..fault(&(Kind::OneWay, Some(1), 0, 0))
+        };
         let faults = vec![fault(&(Kind::TapVeryLate, Some(0), 22, 1)), cut];
         let profile = "carrier,packets=20,data=30%,taps=3,pps=200,duration=50s".into();
         let scenario = Scenario {
@@ -271,7 +280,7 @@ fn a_site_cut_beside_a_late_tap_keeps_the_deadline() {
 #[test]
 fn the_leader_may_die_just_as_held_up_records_come_due() {
     for at_ms in [53_790, 54_120, 54_560, 55_000, 56_000] {
-        let kill = Fault { at_us: at_ms * MILLISECOND, ..fault(&(Kind::Kill, None, 0, 60)) };
+        let kill = Fault { at_us: SteadyTime::from_millis(at_ms), ..fault(&(Kind::Kill, None, 0, 60)) };
         let faults = vec![fault(&(Kind::TapStall, None, 31, 45)), kill];
         assert_eq!(play_faults(DEFAULT_MAX_LAG_US, faults).late_records, 0, "at {at_ms} ms");
     }
@@ -282,7 +291,7 @@ fn a_restart_of_all_nodes_does_not_begin_the_wait_afresh() {
     for restart_at in [36, 42, 50] {
         let outcome = play(&[(Kind::TapStall, None, 30, 60), (Kind::PowerCut, None, restart_at, 1)]);
         // After a restart, nodes find a leader and give the taps 3 s to connect.
-        let latest_us = (30 * SECOND + DEFAULT_MAX_LAG_US + SECOND).max((restart_at + 8) * SECOND);
+        let latest_us = (at(30) + DEFAULT_MAX_LAG_US + SECOND).max(at(restart_at + 8));
         assert!(outcome.first_give_up_us.is_some_and(|us| us <= latest_us), "{:?}", outcome.first_give_up_us);
     }
 }
@@ -293,8 +302,8 @@ fn only_the_taps_of_a_site_that_stays_away_are_given_up_on() {
         let outcome = play(&[(Kind::CutSite, node, 30, 60)]);
         assert_eq!([outcome.given_up, outcome.refused], [[outcome.site].into(), [outcome.site].into()]);
         assert!(outcome.figures.partial_records > 0);
-        let waited_us = outcome.first_give_up_us.unwrap() - 30 * SECOND;
-        assert!(waited_us.abs_diff(DEFAULT_MAX_LAG_US) < SECOND, "{waited_us}");
+        let waited_us = outcome.first_give_up_us.unwrap() - at(30);
+        assert!(waited_us.abs_diff(DEFAULT_MAX_LAG_US) < SECOND, "{waited_us:?}");
         assert!(
             outcome.late_records == 0 && outcome.figures.worst_delay_us < 30 * SECOND,
             "{:?}",
@@ -350,7 +359,7 @@ fn a_tap_is_not_retired_as_of_a_time_long_past() {
         let scenario = scenario(max_lag_us, vec![fault(&(Kind::TapStall, None, 15, 90))]);
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        world.run_until(90 * SECOND).unwrap();
+        world.run_until(at(90)).unwrap();
         let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
         leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO)
     };
@@ -363,7 +372,7 @@ fn nor_is_a_tap_retired_so_while_no_tap_is_heard() {
     let scenario = scenario(600 * SECOND, vec![fault(&(Kind::CutTapsOff, None, 15, 90))]);
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    world.run_until(90 * SECOND).unwrap();
+    world.run_until(at(90)).unwrap();
     let leader = &world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node;
     assert!(leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO).is_some());
 }
@@ -373,7 +382,7 @@ fn distant_nodes_catch_up_in_time_after_a_cut_of_22_s() {
     for (kind, at_ms) in
         [Kind::CutSite, Kind::CutTapsOff].into_iter().flat_map(|kind| [(kind, 30_500), (kind, 31_700)])
     {
-        let cut = Fault { at_us: at_ms * MILLISECOND, ..fault(&(kind, Some(1), 0, 22)) };
+        let cut = Fault { at_us: SteadyTime::from_millis(at_ms), ..fault(&(kind, Some(1), 0, 22)) };
         let scenario = scenario(DEFAULT_MAX_LAG_US, vec![cut]);
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
@@ -385,13 +394,13 @@ fn distant_nodes_catch_up_in_time_after_a_cut_of_22_s() {
 }
 
 /// The longest that a shard's commits stand still around 30 s, with the distance of the test above.
-fn longest_stop_us(faults: &[(Kind, Option<usize>, u64, u64)]) -> u64 {
+fn longest_stop_us(faults: &[(Kind, Option<usize>, u64, u64)]) -> Micros {
     let scenario = scenario(DEFAULT_MAX_LAG_US, faults.iter().map(fault).collect());
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
     world.network.distance_us = 280 * MILLISECOND;
-    let (mut moved, mut longest_us) = ((0, 0), 0);
-    for time_us in (20 * SECOND..45 * SECOND).step_by(50_000) {
+    let (mut moved, mut longest_us) = ((CaptureTime::ZERO, at(0)), Micros::ZERO);
+    for time_us in at(20).steps_until(at(45), 50 * MILLISECOND) {
         world.run_until(time_us).unwrap();
         if world.raft.cluster.lowest_position_us() > moved.0 {
             moved = (world.raft.cluster.lowest_position_us(), time_us);
@@ -406,14 +415,14 @@ fn longest_stop_us(faults: &[(Kind, Option<usize>, u64, u64)]) -> u64 {
 fn taps_are_answered_within_4_s_of_a_distant_leaders_death() {
     assert!(longest_stop_us(&[]) < 3 * SECOND);
     let stop_us = longest_stop_us(&[(Kind::Kill, None, 30, 60)]);
-    assert!(stop_us <= 4 * SECOND, "taps wait over 4 s for their answers: {stop_us} us");
+    assert!(stop_us <= 4 * SECOND, "taps wait over 4 s for their answers: {stop_us:?}");
 }
 
 #[test]
 fn a_node_that_restarts_in_a_stall_exports_early_though_that_tap_was_once_given_up_on() {
     for node in [None, Some(2)] {
-        let stall = |at, length| fault(&(Kind::TapStall, Some(0), at, length));
-        let kill = Fault { at_us: 75_800 * MILLISECOND, ..fault(&(Kind::Kill, node, 0, 1)) };
+        let stall = |start, length| fault(&(Kind::TapStall, Some(0), start, length));
+        let kill = Fault { at_us: SteadyTime::from_millis(75_800), ..fault(&(Kind::Kill, node, 0, 1)) };
         let outcome = play_faults(DEFAULT_MAX_LAG_US, vec![stall(15, 28), stall(75, 20), kill]);
         assert_eq!(outcome.late_records, 0, "{node:?}");
     }

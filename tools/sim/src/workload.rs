@@ -3,6 +3,7 @@
 use crosstap_export::Labels;
 use crosstap_packet::{Frame, Parser};
 use crosstap_slice::{Batch, Batcher, Sharding};
+use crosstap_timing::CaptureTime;
 use crosstap_traffic::{Block, Profile, Traffic};
 
 use crate::Scenario;
@@ -10,8 +11,8 @@ use crate::Scenario;
 pub const HASH_KEY: [u8; 16] = *b"a simulated key.";
 
 pub struct Workload {
-    pub start_us: u64,
-    pub end_us: u64,
+    pub start_us: CaptureTime,
+    pub end_us: CaptureTime,
     pub traffic: Traffic,
     pub tap_names: Vec<String>,
     /// By tap. Every step has its batch, as from a live tap.
@@ -21,7 +22,7 @@ pub struct Workload {
 }
 
 pub struct OwnedFrame {
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     link_type: u16,
     wire_len: u32,
     data: Vec<u8>,

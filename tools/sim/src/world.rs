@@ -11,9 +11,9 @@ use crosstap_cluster::object::Object;
 use crosstap_cluster::state::{ClusterState, Command};
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::ids::{NodeId, ObjectKey};
-use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
+use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rand::{Rng, SeedableRng};
 
 use crate::Violation;
 use crate::agent::Agent;
@@ -31,23 +31,24 @@ use crate::repeats::Repeats;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::settings::AppliedChange;
 use crate::sink::{SinkLink, Upload};
+use crate::time::{RandomTimes, at};
 use crate::workload::Workload;
 
-pub const QUANTUM_US: u64 = 10 * MILLISECOND;
+pub const QUANTUM_US: Micros = Micros::from_millis(10);
 
 /// The traffic starts once the cluster has had time to form.
-pub const TRAFFIC_STARTS_US: u64 = 6 * SECOND;
+pub const TRAFFIC_STARTS_US: SteadyTime = at(6);
 
 /// Every fault is over long before this.
-const GIVE_UP_US: u64 = 300 * SECOND;
+const GIVE_UP_US: SteadyTime = at(300);
 
 pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub workload: &'a Workload,
     tracing: bool,
     pub rng: StdRng,
-    pub now_us: u64,
-    events: BTreeMap<(u64, u64), Event>,
+    pub now_us: SteadyTime,
+    events: BTreeMap<(SteadyTime, u64), Event>,
     scheduled: u64,
     pub network: Network,
     pub raft: Raft,
@@ -61,16 +62,16 @@ pub struct World<'a> {
     /// The faults so far, each with the node that it hit.
     pub begun: Vec<Fault>,
     /// When no node was running, in order.
-    pub blackouts_us: Vec<Range<u64>>,
+    pub blackouts_us: Vec<Range<SteadyTime>>,
     /// By tap and the end of a blackout, when its first heartbeat after that reached a node.
-    pub heard_again_us: BTreeMap<(usize, u64), u64>,
-    pub tap_lag_us: Vec<u64>,
+    pub heard_again_us: BTreeMap<(usize, SteadyTime), SteadyTime>,
+    pub tap_lag_us: Vec<Micros>,
     /// By tap, the id of the file that its next agent would read.
     pub feeds: Vec<u64>,
     pub declarations: Declarations,
     pub ends: Ends,
     /// The operator has given up state or files with packets from before this capture time.
-    pub abandoned_before_us: u64,
+    pub abandoned_before_us: CaptureTime,
     /// The agent and the line of each open link.
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub last_link: LinkId,
@@ -78,10 +79,10 @@ pub struct World<'a> {
     pub changes: Vec<AppliedChange>,
     pub give_ups: Vec<GiveUp>,
     /// By tap, when its latest feed was registered.
-    pub registered_us: Vec<u64>,
+    pub registered_us: Vec<SteadyTime>,
     /// Each file, with the time at which it first arrived. The operator copies them along as soon as the sink is moved.
-    pub sink: BTreeMap<String, (Bytes, u64)>,
-    pub sink_down_until_us: u64,
+    pub sink: BTreeMap<String, (Bytes, SteadyTime)>,
+    pub sink_down_until_us: SteadyTime,
     pub sink_link: SinkLink,
     pub places: Places,
     pub bug: Option<Bug>,
@@ -91,15 +92,15 @@ pub struct World<'a> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Figures {
-    pub simulated_us: u64,
+    pub simulated_us: Micros,
     pub records: usize,
     pub partial_records: usize,
     pub resumed_records: usize,
     /// Whether nothing was missing, so that every row of the summaries was compared.
     pub is_whole: bool,
-    pub worst_delay_us: u64,
+    pub worst_delay_us: Micros,
     /// The longest time for which some shard had no running owner.
-    pub longest_failover_us: u64,
+    pub longest_failover_us: Micros,
     pub log_entries: u64,
     pub log_bytes: u64,
     pub reports: u64,
@@ -133,14 +134,14 @@ impl<'a> World<'a> {
             workload,
             tracing,
             rng: StdRng::seed_from_u64(!scenario.seed),
-            now_us: 0,
+            now_us: SteadyTime::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
             network: Network {
                 sites: scenario.sites,
                 distance_us: 20 * MILLISECOND,
                 cuts: Vec::new(),
-                tap_delay_us: 0,
+                tap_delay_us: Micros::ZERO,
             },
             raft: Raft::new(ClusterState::genesis(
                 scenario.layout,
@@ -157,19 +158,19 @@ impl<'a> World<'a> {
             begun: Vec::new(),
             blackouts_us: Vec::new(),
             heard_again_us: BTreeMap::new(),
-            tap_lag_us: vec![0; scenario.taps],
+            tap_lag_us: vec![Micros::ZERO; scenario.taps],
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),
             ends: Ends::default(),
-            abandoned_before_us: 0,
+            abandoned_before_us: CaptureTime::ZERO,
             links: BTreeMap::new(),
             last_link: 0,
             orders: Vec::new(),
             changes: Vec::new(),
             give_ups: Vec::new(),
-            registered_us: vec![0; scenario.taps],
+            registered_us: vec![SteadyTime::ZERO; scenario.taps],
             sink: BTreeMap::new(),
-            sink_down_until_us: 0,
+            sink_down_until_us: SteadyTime::ZERO,
             sink_link: SinkLink::default(),
             places: Places::default(),
             bug: None,
@@ -188,14 +189,16 @@ impl<'a> World<'a> {
         let sink = Arc::make_mut(&mut Arc::make_mut(&mut world.raft.cluster).sink);
         (0..=scenario.nodes).for_each(|node| sink.note_address(sink.id(), &node.to_string(), FIRST_SINK));
         for tap in declared.filter(|&tap| !scenario.has_fault(tap, Kind::TapAbsent)) {
-            let start_us = world.rng.random_range(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
-            world.schedule(start_us, Event::StartAgent(tap));
+            let start_us = world.rng.random_instant(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
+            world.schedule(start_us.since_zero(), Event::StartAgent(tap));
         }
-        scenario.faults.iter().for_each(|&fault| world.schedule(fault.at_us, Event::Begin(fault)));
         scenario
-            .changes
+            .faults
             .iter()
-            .for_each(|&(at_us, change)| world.schedule(at_us, Event::Order(Admin::Set(change))));
+            .for_each(|&fault| world.schedule(fault.at_us.since_zero(), Event::Begin(fault)));
+        scenario.changes.iter().for_each(|&(at_us, change)| {
+            world.schedule(at_us.since_zero(), Event::Order(Admin::Set(change)))
+        });
         world
     }
 
@@ -208,43 +211,45 @@ impl<'a> World<'a> {
         }
     }
 
-    /// The steady clock of every simulated process.
-    pub fn steady(&self) -> SteadyTime {
-        SteadyTime::from_micros(self.now_us)
+    pub fn capture_time_us(&self, now_us: SteadyTime) -> CaptureTime {
+        self.workload.start_us.saturating_add_signed(now_us.signed_since(TRAFFIC_STARTS_US))
     }
 
-    pub fn capture_time_us(&self, now_us: u64) -> u64 {
-        self.workload.start_us + now_us - TRAFFIC_STARTS_US
-    }
-
-    pub fn schedule(&mut self, delay_us: u64, event: Event) {
+    pub fn schedule(&mut self, delay_us: Micros, event: Event) {
         self.scheduled += 1;
         self.events.insert((self.now_us + delay_us, self.scheduled), event);
     }
 
     pub fn trace(&self, what: fmt::Arguments) {
         if self.tracing {
-            println!("{:8.3} {what}", self.now_us as f64 / 1e6);
+            println!("{:8.3} {what}", self.now_us.since_zero().as_secs_f64());
         }
     }
 
     /// Runs until every agent has exited and the cluster has exported everything.
     pub fn run(&mut self) -> Result<(), Violation> {
-        self.run_until(u64::MAX)
+        self.run_until(SteadyTime::MAX)
     }
 
-    pub fn run_until(&mut self, until_us: u64) -> Result<(), Violation> {
+    pub fn run_until(&mut self, until_us: SteadyTime) -> Result<(), Violation> {
         let mut owned_us = None;
         // Recorded traffic stands still until a dead tap is retired.
         let waits = (0..self.scenario.taps).any(|tap| self.scenario.kills_for_good(tap));
-        let overload_us =
-            if self.pauses.are_allowed { self.workload.end_us - self.workload.start_us } else { 0 };
-        let give_up_us = GIVE_UP_US + overload_us + if waits { RETIRE_THE_DEAD_US } else { 0 };
+        let overload_us = if self.pauses.are_allowed {
+            self.workload.end_us - self.workload.start_us
+        } else {
+            Micros::ZERO
+        };
+        let give_up_us =
+            GIVE_UP_US + overload_us + if waits { RETIRE_THE_DEAD_US.since_zero() } else { Micros::ZERO };
         while !self.is_finished() && self.now_us < until_us {
             if self.now_us > give_up_us {
                 let cluster = &self.raft.cluster;
                 self.trace(format_args!("{cluster:#?}"));
-                return Err(Violation::Stuck(format!("committed up to {}", cluster.lowest_position_us())));
+                return Err(Violation::Stuck(format!(
+                    "committed up to {}",
+                    cluster.lowest_position_us().as_micros()
+                )));
             }
             self.now_us += QUANTUM_US;
             self.step_raft();
@@ -277,7 +282,7 @@ impl<'a> World<'a> {
                 self.figures.longest_failover_us = self.figures.longest_failover_us.max(unowned_us);
             }
         }
-        self.figures.simulated_us = self.now_us;
+        self.figures.simulated_us = self.now_us.since_zero();
         Ok(())
     }
 
@@ -305,7 +310,7 @@ impl<'a> World<'a> {
             Event::Sync(call, objects) => self.sync(call, objects),
             Event::AnswerStore(call) => self.answer_store(call),
             Event::Read(call, key) => self.read(call, key),
-            Event::Post(to, input) => self.post(to, 0, *input),
+            Event::Post(to, input) => self.post(to, Micros::ZERO, *input),
             Event::Exit(node) => self.kill(node),
             Event::Upload(upload) => self.finish_upload(upload)?,
         }

@@ -2,10 +2,10 @@ use crosstap_sim::{
     FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED,
     Scenario, run,
 };
-use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND};
+use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, Micros};
 
 /// The default of the first two releases, which their clusters keep.
-const SHORT_BATCH_US: u64 = 250 * MILLISECOND;
+const SHORT_BATCH_US: Micros = Micros::from_millis(250);
 
 #[test]
 fn a_second_recording_of_one_tap_that_outlasts_all_others_ends() {

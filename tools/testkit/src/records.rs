@@ -3,6 +3,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record, Taps};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -10,9 +11,9 @@ use rand::{Rng, SeedableRng};
 pub struct RecordMaker {
     rng: SmallRng,
     pub taps: u16,
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     /// The mean time between two records.
-    pub spacing_us: u64,
+    pub spacing_us: Micros,
     /// The share of records that are a lone SYN.
     pub unanswered: f64,
     /// Of the others, the share that carries data.
@@ -26,8 +27,8 @@ impl RecordMaker {
         RecordMaker {
             rng: SmallRng::seed_from_u64(seed),
             taps,
-            time_us: 1_800_000_000_000_000,
-            spacing_us: 50,
+            time_us: CaptureTime::from_micros(1_800_000_000_000_000),
+            spacing_us: 50 * MICROSECOND,
             unanswered: 0.7,
             with_data: 0.3,
             ipv6: 0.3,
@@ -114,7 +115,7 @@ impl RecordMaker {
             (true, _) => Handshake::Complete,
         };
         record.ending = if data { Ending::Fin } else { Ending::Reset };
-        record.first_seen_us -= u64::from(self.skewed(if data { 60_000_000 } else { 100_000 }));
+        record.first_seen_us -= Micros::from_narrow(self.skewed(if data { 60_000_000 } else { 100_000 }));
         if record.handshake == Handshake::Midstream {
             (record.client_isn, record.roles_guessed) = (None, true);
         } else if data && self.rng.random_bool(0.05) {
@@ -145,7 +146,7 @@ impl Iterator for RecordMaker {
     type Item = Record;
 
     fn next(&mut self) -> Option<Record> {
-        self.time_us += self.rng.random_range(0..=2 * self.spacing_us);
+        self.time_us += Micros::from_micros(self.rng.random_range(0..=2 * self.spacing_us.as_micros()));
         let (client, server) = self.endpoints();
         let answered = !self.rng.random_bool(self.unanswered);
         let data = answered && self.rng.random_bool(self.with_data);
@@ -200,9 +201,10 @@ pub fn awkward_records(count: usize) -> Vec<Record> {
         records.extend(maker.by_ref().take(100));
     }
     let mut extreme = records[0].clone();
-    (extreme.first_seen_us, extreme.client_rtt_us, extreme.rtt_samples) = (0, Some(i32::MIN), u32::MAX);
+    (extreme.first_seen_us, extreme.client_rtt_us, extreme.rtt_samples) =
+        (CaptureTime::ZERO, Some(i32::MIN), u32::MAX);
     (extreme.c2s.sightings, extreme.c2s.taps) = (i64::MAX as u64, (0..300).collect());
-    extreme.resumed_from_us = Some(1);
+    extreme.resumed_from_us = Some(CaptureTime::from_micros(1));
     records.insert(count / 2, extreme);
     records
 }

@@ -1,6 +1,7 @@
 //! Header bytes, as a tap with a snap length would capture them.
 
 use crosstap_packet::{Flags, Frame, Marks};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::address::{Ends, V6_PREFIX};
 use crate::wire::Header;
@@ -90,8 +91,8 @@ const REACH: usize = 256 + 16 + 28;
 pub struct Block {
     slots: Vec<u8>,
     len: usize,
-    from_us: u64,
-    watermark_us: u64,
+    from_us: CaptureTime,
+    watermark_us: CaptureTime,
 }
 
 impl Block {
@@ -101,7 +102,7 @@ impl Block {
         self.slots.as_chunks::<SLOT_BYTES>().0[..self.len].iter().map(|slot| {
             let number = |at: usize| u16::from_ne_bytes([slot[SNAP_LEN + at], slot[SNAP_LEN + at + 1]]);
             Frame {
-                time_us: self.from_us + u64::from(number(4)),
+                time_us: self.from_us + Micros::from_micros(number(4).into()),
                 link_type: 1,
                 wire_len: number(2).into(),
                 data: &slot[..number(0).into()],
@@ -110,13 +111,13 @@ impl Block {
     }
 
     /// This block's frames are stamped before this, and no later block's are.
-    pub fn watermark_us(&self) -> u64 {
+    pub fn watermark_us(&self) -> CaptureTime {
         self.watermark_us
     }
 
     pub(crate) fn render<'a>(
         &mut self,
-        span_us: std::ops::Range<u64>,
+        span_us: std::ops::Range<CaptureTime>,
         sightings: impl ExactSizeIterator<Item = &'a Sighting>,
     ) {
         (self.from_us, self.watermark_us, self.len) = (span_us.start, span_us.end, sightings.len());

@@ -4,6 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use crate::mix::Mix;
 
 /// Established connections per sighting a second, at full load.
@@ -95,8 +97,12 @@ impl Profile {
     }
 
     /// This profile, moved to start at `start_us`.
-    pub fn starting_at(&self, start_us: u64) -> Result<Profile, ProfileError> {
-        self.with(&format!("start={}.{:06}", start_us / 1_000_000, start_us % 1_000_000))
+    pub fn starting_at(&self, start_us: CaptureTime) -> Result<Profile, ProfileError> {
+        self.with(&format!(
+            "start={}.{:06}",
+            start_us.since_zero().as_secs(),
+            (start_us.since_zero() % crosstap_timing::SECOND).as_micros()
+        ))
     }
 
     pub fn taps(&self) -> usize {
@@ -104,13 +110,13 @@ impl Profile {
     }
 
     /// No frame is stamped before this.
-    pub fn start_us(&self) -> u64 {
-        self.settings.start.as_micros() as u64
+    pub fn start_us(&self) -> CaptureTime {
+        CaptureTime::ZERO + Micros::from_duration(self.settings.start)
     }
 
     /// Every frame is stamped before this.
-    pub fn end_us(&self) -> u64 {
-        self.start_us() + self.duration().as_micros() as u64
+    pub fn end_us(&self) -> CaptureTime {
+        self.start_us() + Micros::from_duration(self.duration())
     }
 
     pub fn duration(&self) -> Duration {

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::{CACHE_LINE_BYTES, TapId, prefetch_far};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::US;
 use crate::address::Ends;
@@ -43,7 +44,7 @@ pub struct TapTraffic {
 /// A block's packets, not yet sorted or written as frames. Reuse it from one `draft` to the next.
 #[derive(Default)]
 pub struct Draft {
-    span_us: Range<u64>,
+    span_us: Range<CaptureTime>,
     block_shift: u32,
     chunks: Vec<Vec<Sighting>>,
     /// The addresses of the next block's sightings, which are fetched from memory while this one is rendered.
@@ -130,14 +131,15 @@ impl TapTraffic {
     /// The first half of [`fill`](Self::fill). The second, [`Draft::render`], may run on another thread.
     pub fn draft(&mut self, draft: &mut Draft) -> bool {
         self.recycle(draft);
-        let start_us = self.mix.settings.start.as_micros() as u64;
+        let start_us = CaptureTime::ZERO + Micros::from_duration(self.mix.settings.start);
         let end_us = self.mix.end_ns / US;
         let from_us = (self.pending.next_slot() << self.block_shift).min(end_us);
         let until_us = (from_us + (1 << self.block_shift)).min(end_us);
         while self.sleeping.next_slot() << WAKE_SHIFT < until_us * US {
             self.wake_next_slot();
         }
-        let span_us = start_us + from_us as u64..start_us + until_us as u64;
+        let span_us =
+            start_us + Micros::from_micros(from_us as u64)..start_us + Micros::from_micros(until_us as u64);
         *draft = Draft {
             span_us,
             block_shift: self.block_shift,

@@ -7,6 +7,7 @@ use std::time::Instant;
 use anyhow::{Context, ensure};
 use crosstap_analyze::{Analysis, Rules, Settings};
 use crosstap_sink::Sink;
+use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use crosstap_traffic::Traffic;
 use crosstap_verify::{Options, check_sink, labels, taps};
 
@@ -19,9 +20,9 @@ fn main() -> anyhow::Result<()> {
 
     let options = Options::default();
     let rules = Rules {
-        idle_timeout_us: options.idle_timeout.as_micros() as u64,
-        resume_window_us: 600_000_000,
-        max_skew_us: 250_000,
+        idle_timeout_us: Micros::from_duration(options.idle_timeout),
+        resume_window_us: 600 * SECOND,
+        max_skew_us: 250 * MILLISECOND,
     };
     let settings = Settings { rules, threads: rayon::current_num_threads(), memory_bytes };
     Analysis::new(taps(&traffic), settings)?.export(address, labels(&traffic))?;

@@ -1,13 +1,14 @@
 //! Whether `resumed_from` ties together each connection's pieces, and no others.
 
 use crosstap_record::Handshake;
+use crosstap_timing::{Micros, SECOND};
 use crosstap_traffic::Truth;
 
 use crate::Options;
 use crate::entry::Entry;
 
 /// No stack repeats a SYN sooner.
-const FIRST_RETRY_US: u64 = 1_000_000;
+const FIRST_RETRY_US: Micros = SECOND;
 
 /// How a record stands to the earlier records of its true connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,8 +32,8 @@ pub enum Link {
 pub fn link(truth: &Truth, piece: &Entry, earlier: &[&Entry], of_key: &[Entry], options: Options) -> Link {
     let Some(resumed_from_us) = piece.resumed_from_us else {
         let Some(previous) = earlier.last() else { return Link::Right };
-        let silence_us = piece.first_seen_us.saturating_sub(previous.last_seen_us);
-        let is_too_late = u128::from(silence_us) >= options.resume_window.as_micros();
+        let silence_us = piece.first_seen_us.saturating_since(previous.last_seen_us);
+        let is_too_late = silence_us >= Micros::from_duration(options.resume_window);
         let is_one_try = |record: &&Entry| {
             matches!(record.handshake, Handshake::Unanswered | Handshake::HalfOpen)
                 && record.last_seen_us < record.first_seen_us + FIRST_RETRY_US

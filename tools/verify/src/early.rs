@@ -5,24 +5,24 @@ use std::ops::Range;
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, PartialReason, Record};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::entry::key_of;
 use crate::{DEADLINE_US, Deadline};
 
 /// A tap that holds the cluster up for no longer than this is no reason.
-pub const HARMLESS_US: u64 = 4 * SECOND;
+pub const HARMLESS_US: Micros = Micros::from_secs(4);
 /// No record is exported early while it has more than this left of its time.
-const LEAD_US: u64 = 5 * SECOND;
+const LEAD_US: Micros = Micros::from_secs(5);
 /// A busy node may export so much sooner still, since it can foresee that it will not close the record in time.
-const BUSY_LEAD_US: u64 = 4 * SECOND;
+const BUSY_LEAD_US: Micros = Micros::from_secs(4);
 
 /// A time in which a tap held the cluster up, in capture time.
 pub struct Wait {
     pub tap: TapId,
-    pub span_us: Range<u64>,
+    pub span_us: Range<CaptureTime>,
     /// From where the shards may have stood when it began, until they must have caught up.
-    pub backlog_us: Range<u64>,
+    pub backlog_us: Range<CaptureTime>,
 }
 
 pub struct EarlyExports {
@@ -43,7 +43,7 @@ impl Wait {
     }
 
     /// Whether what happened in `times_us` can have come due before it was booked.
-    pub(crate) fn may_book_early(&self, times_us: Range<u64>) -> bool {
+    pub(crate) fn may_book_early(&self, times_us: Range<CaptureTime>) -> bool {
         self.is_long()
             && self.backlog_us.start < times_us.end + DEADLINE_US
             && times_us.start < self.backlog_us.end
@@ -56,11 +56,11 @@ impl EarlyExports {
     pub fn has_cause<'a>(
         &self,
         record: &Record,
-        arrived_us: u64,
+        arrived_us: CaptureTime,
         of_key: impl IntoIterator<Item = &'a Record>,
     ) -> bool {
         let seen_us = record.last_seen_us;
-        let lead_us = LEAD_US + if self.has_busy_workers { BUSY_LEAD_US } else { 0 };
+        let lead_us = LEAD_US + if self.has_busy_workers { BUSY_LEAD_US } else { Micros::ZERO };
         let was_due = arrived_us + lead_us >= seen_us + self.deadline.least_allowed_us(seen_us)
             && record
                 .missing_taps
@@ -83,7 +83,7 @@ impl EarlyExports {
     }
 
     /// Whether `tap` can have held up the analysis of any of `times_us`.
-    fn held_up(&self, tap: TapId, times_us: Range<u64>) -> bool {
+    fn held_up(&self, tap: TapId, times_us: Range<CaptureTime>) -> bool {
         self.waits.iter().any(|wait| {
             wait.tap == tap
                 && wait.is_long()

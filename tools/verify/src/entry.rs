@@ -4,6 +4,7 @@ use std::fmt;
 
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Direction, Handshake, PartialReason, Record};
+use crosstap_timing::CaptureTime;
 use crosstap_traffic::{Sample, key_hash};
 
 use crate::Totals;
@@ -24,9 +25,9 @@ pub struct Entry {
     pub handshake: Handshake,
     pub client_isn: Option<u32>,
     pub rtt_min_us: Option<u32>,
-    pub first_seen_us: u64,
-    pub last_seen_us: u64,
-    pub resumed_from_us: Option<u64>,
+    pub first_seen_us: CaptureTime,
+    pub last_seen_us: CaptureTime,
+    pub resumed_from_us: Option<CaptureTime>,
     /// Whether its file has no `resumed_from`.
     pub version_1: bool,
     /// From the record's client, then from its server.
@@ -121,9 +122,15 @@ impl fmt::Display for Entry {
             }
             None => f.write_str("addresses of two families")?,
         }
-        write!(f, " at {}..{}, {}", self.first_seen_us, self.last_seen_us, self.handshake.as_str())?;
+        write!(
+            f,
+            " at {}..{}, {}",
+            self.first_seen_us.as_micros(),
+            self.last_seen_us.as_micros(),
+            self.handshake.as_str()
+        )?;
         if let Some(resumed_from_us) = self.resumed_from_us {
-            write!(f, ", resumed from {resumed_from_us}")?;
+            write!(f, ", resumed from {}", resumed_from_us.as_micros())?;
         }
         for way in &self.ways {
             let taps: Vec<_> = way.taps().collect();

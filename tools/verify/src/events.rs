@@ -6,11 +6,11 @@ use crosstap_export::layout::{self, RecordPath};
 use crosstap_export::summary::summary_path;
 use crosstap_packet::{FlowKey, Segment};
 use crosstap_record::Record;
-use crosstap_timing::MILLISECOND;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::compare::hash;
 
-const BUCKET_US: u64 = 10 * MILLISECOND;
+const BUCKET_US: Micros = Micros::from_millis(10);
 
 /// The times of the counted packets. Those that look alike are taken once, be they copies or retransmissions, so
 /// the summaries have at least as many.
@@ -18,19 +18,19 @@ const BUCKET_US: u64 = 10 * MILLISECOND;
 pub struct PacketTimes {
     seen: HashSet<u64>,
     /// By the last microsecond of each bucket.
-    counts: BTreeMap<u64, i64>,
+    counts: BTreeMap<CaptureTime, i64>,
 }
 
 impl PacketTimes {
     pub fn add(&mut self, key: &FlowKey, segment: &Segment) {
         let Segment { sender, seq, ack, len, flags, time_us, .. } = *segment;
         if self.seen.insert(hash((key, sender as u8, seq, ack, len, flags.0))) {
-            *self.counts.entry((time_us + 1).next_multiple_of(BUCKET_US) - 1).or_default() += 1;
+            *self.counts.entry((time_us + MICROSECOND).ceil(BUCKET_US) - MICROSECOND).or_default() += 1;
         }
     }
 
     /// Times in order, each with the number of packets until then.
-    pub(crate) fn running_totals(&self) -> impl Iterator<Item = (u64, i64)> {
+    pub(crate) fn running_totals(&self) -> impl Iterator<Item = (CaptureTime, i64)> {
         self.counts.iter().scan(0, |total, (&time_us, count)| {
             *total += count;
             Some((time_us, *total))
@@ -40,13 +40,13 @@ impl PacketTimes {
 
 /// By the path of a commit's summary: the earliest last packet among the commit's records of that minute.
 #[derive(Clone, Default)]
-pub struct Closings(pub(crate) BTreeMap<String, u64>);
+pub struct Closings(pub(crate) BTreeMap<String, CaptureTime>);
 
 impl Closings {
     /// Takes a record with the path of its file.
     pub fn add(&mut self, path: &RecordPath, record: &Record) {
         let summary = summary_path(layout::minute_of(record.last_seen_us), &path.name);
-        let earliest_us = self.0.entry(summary).or_insert(u64::MAX);
+        let earliest_us = self.0.entry(summary).or_insert(CaptureTime::MAX);
         *earliest_us = record.last_seen_us.min(*earliest_us);
     }
 }

@@ -1,6 +1,7 @@
 //! Matches one key's records with its true connections.
 
 use crosstap_record::Taps;
+use crosstap_timing::Micros;
 use crosstap_traffic::{DirectionTruth, Truth};
 
 use crate::chain::{Link, link};
@@ -44,7 +45,7 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
                 Link::Broken => report.fault(Fault::Chain, describe),
             }
         }
-        let apart_us = options.idle_timeout.as_micros() as u64;
+        let apart_us = Micros::from_duration(options.idle_timeout);
         let explained = |pair: &[&Entry]| {
             pair[1].first_seen_us >= pair[0].last_seen_us + apart_us || (pair[0].partial && pair[1].partial)
         };
@@ -85,7 +86,7 @@ fn owner(truths: &[Truth], entry: &Entry) -> Option<usize> {
 }
 
 /// Whether these are all the pieces before some silence. They are rightly whole if a gap hid the rest.
-fn ends_at_a_silence(truth: &Truth, pieces: &[&Entry], apart_us: u64) -> bool {
+fn ends_at_a_silence(truth: &Truth, pieces: &[&Entry], apart_us: Micros) -> bool {
     let sightings: u64 = pieces.iter().map(|piece| piece.totals().sightings).sum();
     pieces[0].first_seen_us == truth.first_seen_us
         && truth
@@ -160,5 +161,6 @@ fn describe(truth: &Truth) -> String {
     let [c2s, s2c] = [c2s, s2c].map(|way| {
         format!("{} sightings of {} B at taps {:?}", way.sightings(), way.sighted_bytes(), way.taps())
     });
-    format!("{client} > {server} at {first_seen_us}..{last_seen_us}, {}, {c2s}, {s2c}", handshake.as_str())
+    let (first, last) = (first_seen_us.as_micros(), last_seen_us.as_micros());
+    format!("{client} > {server} at {first}..{last}, {}, {c2s}, {s2c}", handshake.as_str())
 }

@@ -49,8 +49,8 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             sample: Sample::ALL,
-            idle_timeout: Duration::from_micros(DEFAULT_IDLE_TIMEOUT_US),
-            resume_window: Duration::from_micros(DEFAULT_RESUME_WINDOW_US),
+            idle_timeout: DEFAULT_IDLE_TIMEOUT_US.to_duration(),
+            resume_window: DEFAULT_RESUME_WINDOW_US.to_duration(),
             gaps: false,
         }
     }

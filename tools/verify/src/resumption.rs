@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
 use crosstap_record::{Handshake, PartialReason, Record};
+use crosstap_timing::{CaptureTime, Micros};
 
 /// The time in which a missing packet may have changed a record. A later piece builds on all earlier ones, and
 /// one that was picked up midway may have had an earlier piece.
-pub fn exposure_us(record: &Record, schedule: &Schedule) -> Range<u64> {
+pub fn exposure_us(record: &Record, schedule: &Schedule) -> Range<CaptureTime> {
     let mut since_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
     let remembered_us = schedule.forgotten_before_us(since_us);
     let is_picked_up = record.handshake == Handshake::Midstream && record.resumed_from_us.is_none();
@@ -18,9 +19,9 @@ pub fn exposure_us(record: &Record, schedule: &Schedule) -> Range<u64> {
 }
 
 /// The time in which a missing packet may have been an earlier try of a record's handshake.
-pub fn earlier_tries_us(record: &Record, schedule: &Schedule) -> Range<u64> {
+pub fn earlier_tries_us(record: &Record, schedule: &Schedule) -> Range<CaptureTime> {
     /// As the promise states it.
-    const LONGEST_BACK_OFF_US: u64 = 280_000_000;
+    const LONGEST_BACK_OFF_US: Micros = Micros::from_secs(280);
     let began_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
     let remembered_us = schedule.forgotten_before_us(schedule.forgotten_before_us(began_us));
     schedule.silent_before_us(remembered_us.max(began_us.saturating_sub(LONGEST_BACK_OFF_US)))..began_us

@@ -4,15 +4,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_export::Labels;
-use crosstap_export::layout::{self, MINUTE_US};
+use crosstap_export::layout::{self, minute_start};
 use crosstap_export::summary::{Aggregate, Count, LinkStats, Merge, NO_NAME, Scope, Summary, Table, Wanted};
 use crosstap_record::{PartialReason, Path, Record, Traffic};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::early::split;
 use crate::{Closings, DEADLINE_US, Deadline, PacketTimes, Wait};
 
 /// A packet's copy at another tap, or a later one at the same, may be this far from it.
-const COPIES_APART_US: u64 = 2 * crosstap_timing::SECOND;
+const COPIES_APART_US: Micros = Micros::from_secs(2);
+/// When a summary arrives that is not in the sink. Durations can still be added to it.
+const NEVER: CaptureTime = CaptureTime::from_micros(u64::MAX / 4);
 const SCOPES: [Scope; 5] = [Scope::Total, Scope::Tap, Scope::Site, Scope::Pair, Scope::Group];
 
 /// The files of commits, without roll-ups.
@@ -20,27 +23,29 @@ const SCOPES: [Scope; 5] = [Scope::Total, Scope::Tap, Scope::Site, Scope::Pair, 
 pub struct Summaries {
     minutes: BTreeMap<u64, Minute>,
     /// When each file reached the sink, by its path.
-    arrivals_us: BTreeMap<String, u64>,
+    arrivals_us: BTreeMap<String, CaptureTime>,
 }
 
 #[derive(Default)]
 struct Minute {
     summary: Summary,
     /// When each file reached the sink, and what it added to the total.
-    files: Vec<(u64, Aggregate)>,
+    files: Vec<(CaptureTime, Aggregate)>,
 }
 
 /// Something that had happened by `time_us` of capture time was in a summary in the sink at `arrived_us`.
 pub struct Arrival {
-    pub time_us: u64,
-    pub arrived_us: u64,
+    pub time_us: CaptureTime,
+    pub arrived_us: CaptureTime,
     /// How long it may take once the slowest tap's watermark has passed it.
-    pub allowed_us: u64,
+    pub allowed_us: Micros,
 }
 
 impl Summaries {
     /// Takes each file's path, bytes and time of arrival, and skips all but summaries.
-    pub fn of<'a>(files: impl IntoIterator<Item = (&'a str, &'a [u8], u64)>) -> Result<Summaries, String> {
+    pub fn of<'a>(
+        files: impl IntoIterator<Item = (&'a str, &'a [u8], CaptureTime)>,
+    ) -> Result<Summaries, String> {
         let mut summaries = Summaries::default();
         for (path, bytes, arrived_us) in files.into_iter().filter(|(path, ..)| path.ends_with(".summary")) {
             let folder = path.split_once('/').and_then(|(_, rest)| rest.rsplit_once('/'));
@@ -143,12 +148,12 @@ impl Summaries {
     pub fn differences_in_traffic(
         &self,
         reference: &Summaries,
-        gaps_us: &[Range<u64>],
+        gaps_us: &[Range<CaptureTime>],
         records: &[&Record],
     ) -> Vec<String> {
         let is_clear = |minute: &u64| {
-            let span_us = (minute * MINUTE_US).saturating_sub(COPIES_APART_US)
-                ..(minute + 1) * MINUTE_US + COPIES_APART_US;
+            let span_us = minute_start(*minute).saturating_sub(COPIES_APART_US)
+                ..minute_start(minute + 1) + COPIES_APART_US;
             let is_alive =
                 |record: &Record| record.first_seen_us < span_us.end && record.last_seen_us >= span_us.start;
             let has_partial = || records.iter().any(|record| lacks_packets(record) && is_alive(record));
@@ -183,14 +188,14 @@ impl Summaries {
             counted.map(|(time_us, arrived_us)| Arrival { time_us, arrived_us, allowed_us: DEADLINE_US });
         let closed = closings.0.iter().map(|(path, &time_us)| Arrival {
             time_us,
-            arrived_us: self.arrivals_us.get(path).copied().unwrap_or(u64::MAX / 4),
+            arrived_us: self.arrivals_us.get(path).copied().unwrap_or(NEVER),
             allowed_us: deadline.allowed_us(time_us).max(DEADLINE_US),
         });
         counted.chain(closed).collect()
     }
 
     /// Pairs of the time of the n-th packet, and when n were counted.
-    fn arrivals_of_packets_us(&self, packets: &PacketTimes) -> Vec<(u64, u64)> {
+    fn arrivals_of_packets_us(&self, packets: &PacketTimes) -> Vec<(CaptureTime, CaptureTime)> {
         let mut files: Vec<_> = self.minutes.values().flat_map(|minute| &minute.files).collect();
         files.sort_by_key(|(arrived_us, _)| arrived_us);
         let (mut totals, mut all) = (packets.running_totals().peekable(), Aggregate::default());
@@ -206,8 +211,11 @@ impl Summaries {
 
     /// Pairs of a capture time, and when something that had happened by then reached the sink: for each file
     /// with packets the end of its minute, and for the n-th connection of a minute when n were counted.
-    fn arrivals_by_minute_us<'a>(&self, records: impl IntoIterator<Item = &'a Record>) -> Vec<(u64, u64)> {
-        let (mut starts_us, mut end_us) = (BTreeMap::<u64, Vec<u64>>::new(), 0);
+    fn arrivals_by_minute_us<'a>(
+        &self,
+        records: impl IntoIterator<Item = &'a Record>,
+    ) -> Vec<(CaptureTime, CaptureTime)> {
+        let (mut starts_us, mut end_us) = (BTreeMap::<u64, Vec<CaptureTime>>::new(), CaptureTime::ZERO);
         for record in records {
             end_us = end_us.max(record.last_seen_us);
             let minute = starts_us.entry(layout::minute_of(record.first_seen_us)).or_default();
@@ -224,7 +232,7 @@ impl Summaries {
                 let packets = sum_of(&all, "packets");
                 all.merge(added);
                 if sum_of(&all, "packets") > packets {
-                    arrivals_us.push((end_us.min((minute + 1) * MINUTE_US - 1), *arrived_us));
+                    arrivals_us.push((end_us.min(minute_start(minute + 1) - MICROSECOND), *arrived_us));
                 }
                 let reached = (sum_of(&all, "connections").max(0) as usize).clamp(known, starts_us.len());
                 arrivals_us.extend(starts_us[known..reached].iter().map(|&start_us| (start_us, *arrived_us)));
@@ -262,7 +270,7 @@ impl Summaries {
         };
         for (&minute, Minute { summary, .. }) in &self.minutes {
             let time = layout::minutes_text(minute..minute + 1);
-            if waits.iter().any(|wait| wait.may_book_early(minute * MINUTE_US..(minute + 1) * MINUTE_US)) {
+            if waits.iter().any(|wait| wait.may_book_early(minute_start(minute)..minute_start(minute + 1))) {
                 let all = total(summary);
                 let sums =
                     ["connections"].iter().chain(&Traffic::COLUMNS).map(|name| (name, sum_of(&all, name)));

@@ -3,24 +3,30 @@
 use std::collections::VecDeque;
 
 use crosstap_slice::Batch;
+use crosstap_timing::{CaptureTime, Micros};
 
 pub(super) struct Holdback {
     /// How late the interface's counters may be.
-    delay_us: u64,
+    delay_us: Micros,
     /// A batch that ends after this leaves only as a gap.
-    vouched_us: u64,
+    vouched_us: CaptureTime,
     held: VecDeque<Batch>,
     /// Every report from before this time has been heard, though the capture's frames may trail it.
-    heard_us: u64,
+    heard_us: CaptureTime,
 }
 
 impl Holdback {
-    pub fn new(delay_us: u64) -> Holdback {
-        Holdback { delay_us, vouched_us: u64::MAX, held: VecDeque::new(), heard_us: 0 }
+    pub fn new(delay_us: Micros) -> Holdback {
+        Holdback {
+            delay_us,
+            vouched_us: CaptureTime::MAX,
+            held: VecDeque::new(),
+            heard_us: CaptureTime::ZERO,
+        }
     }
 
     /// A pipe has vouched for the time before `vouched_us`.
-    pub fn handle_time(&mut self, now_us: u64, vouched_us: u64) {
+    pub fn handle_time(&mut self, now_us: CaptureTime, vouched_us: CaptureTime) {
         (self.heard_us, self.vouched_us) = (now_us, vouched_us);
     }
 
@@ -30,15 +36,16 @@ impl Holdback {
     }
 
     /// Whether all losses of the oldest batch are known once the capture has come to `reached_us`.
-    pub fn is_due(&self, reached_us: u64) -> bool {
-        let reached_us = self.held.back().map_or(0, |last| last.to_us).max(reached_us).max(self.heard_us);
+    pub fn is_due(&self, reached_us: CaptureTime) -> bool {
+        let reached_us =
+            self.held.back().map_or(CaptureTime::ZERO, |last| last.to_us).max(reached_us).max(self.heard_us);
         self.held.front().is_some_and(|batch| {
             batch.to_us + self.delay_us <= reached_us && (batch.lossy || batch.to_us <= self.vouched_us)
         })
     }
 
     /// Takes the next batches, and returns those whose losses are all known.
-    pub fn pass(&mut self, batches: Vec<Batch>, reached_us: u64) -> Vec<Batch> {
+    pub fn pass(&mut self, batches: Vec<Batch>, reached_us: CaptureTime) -> Vec<Batch> {
         self.held.extend(batches);
         std::iter::from_fn(|| self.is_due(reached_us).then(|| self.held.pop_front())?).collect()
     }
@@ -54,41 +61,59 @@ impl Holdback {
 mod tests {
     use super::*;
 
+    fn instant(micros: u64) -> CaptureTime {
+        CaptureTime::from_micros(micros)
+    }
+
     /// Which of ten batches of 100 µs are lossy, if a loss is reported after the fifth.
-    fn lossy(delay_us: u64) -> Vec<u64> {
-        let batch =
-            |at: u64| Batch { from_us: 100 * at, to_us: 100 * at + 100, lossy: false, ..Batch::default() };
+    fn lossy(delay_us: Micros) -> Vec<u64> {
+        let batch = |at: u64| Batch {
+            from_us: instant(100 * at),
+            to_us: instant(100 * at + 100),
+            lossy: false,
+            ..Batch::default()
+        };
         let (mut holdback, mut passed) = (Holdback::new(delay_us), Vec::new());
         for at in 0..10 {
             if at == 5 {
                 holdback.handle_loss();
             }
-            passed.extend(holdback.pass(vec![batch(at)], 0));
+            passed.extend(holdback.pass(vec![batch(at)], CaptureTime::ZERO));
         }
         passed.extend(holdback.close(Vec::new()));
-        assert!(passed.iter().map(|batch| batch.from_us / 100).eq(0..10));
-        passed.iter().filter(|batch| batch.lossy).map(|batch| batch.from_us / 100).collect()
+        assert!(passed.iter().map(|batch| batch.from_us.as_micros() / 100).eq(0..10));
+        passed.iter().filter(|batch| batch.lossy).map(|batch| batch.from_us.as_micros() / 100).collect()
     }
 
     #[test]
     fn a_late_report_marks_all_the_time_that_it_may_be_about() {
-        assert_eq!(lossy(150), [3, 4, 8, 9]);
-        assert!(lossy(0).is_empty());
+        assert_eq!(lossy(Micros::from_micros(150)), [3, 4, 8, 9]);
+        assert!(lossy(Micros::ZERO).is_empty());
     }
 
     #[test]
     fn a_batch_that_comes_late_has_waited_already() {
-        let mut holdback = Holdback::new(250);
-        holdback.handle_time(450, 450);
-        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, ..Batch::default() };
-        assert_eq!(holdback.pass(vec![batch(0), batch(200)], 400).len(), 1);
+        let mut holdback = Holdback::new(Micros::from_micros(250));
+        holdback.handle_time(instant(450), instant(450));
+        let batch = |from_us| Batch {
+            from_us,
+            to_us: from_us + Micros::from_micros(200),
+            lossy: false,
+            ..Batch::default()
+        };
+        assert_eq!(holdback.pass(vec![batch(CaptureTime::ZERO), batch(instant(200))], instant(400)).len(), 1);
     }
 
     #[test]
     fn a_batch_does_not_wait_for_the_end_of_a_later_one() {
-        let mut holdback = Holdback::new(250);
-        let batch = |from_us| Batch { from_us, to_us: from_us + 200, lossy: false, ..Batch::default() };
-        assert!(holdback.pass(vec![batch(0), batch(200)], 449).is_empty());
-        assert_eq!(holdback.pass(Vec::new(), 450).len(), 1);
+        let mut holdback = Holdback::new(Micros::from_micros(250));
+        let batch = |from_us| Batch {
+            from_us,
+            to_us: from_us + Micros::from_micros(200),
+            lossy: false,
+            ..Batch::default()
+        };
+        assert!(holdback.pass(vec![batch(CaptureTime::ZERO), batch(instant(200))], instant(449)).is_empty());
+        assert_eq!(holdback.pass(Vec::new(), instant(450)).len(), 1);
     }
 }

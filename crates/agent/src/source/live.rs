@@ -7,6 +7,7 @@ use crosstap_capture::{Interface, InterfaceOptions, Round};
 use crosstap_host::clock::wall_us;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
+use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use super::Slicing;
 use super::crew::Crew;
@@ -36,8 +37,8 @@ pub(super) struct LiveFeed {
 }
 
 impl LiveFeed {
-    pub fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: u64) -> LiveFeed {
-        shared.state.lock().buffer.first_frame_us = u64::MAX;
+    pub fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: CaptureTime) -> LiveFeed {
+        shared.state.lock().buffer.first_frame_us = CaptureTime::MAX;
         let clocks = shared.start_guessing();
         let mut guard =
             ClockGuard::new(slicing.sharding.clone(), slicing.step_us, slicing.max_skew_us, clocks, began_us);
@@ -46,7 +47,7 @@ impl LiveFeed {
         let feed = LiveFeed {
             guard,
             shared: Arc::clone(shared),
-            holdback: Holdback::new(0),
+            holdback: Holdback::new(Micros::ZERO),
             capture_drops: None,
             search: TcpSearch::default(),
             said_cluster_is_ahead: false,
@@ -58,7 +59,7 @@ impl LiveFeed {
     }
 
     /// Holds batches back until an interface's drop counters cover them, and asks the nodes to allow for that.
-    pub fn wait_for_counters(&mut self, delay_us: u64) {
+    pub fn wait_for_counters(&mut self, delay_us: Micros) {
         self.holdback = Holdback::new(delay_us);
         self.shared.state.lock().buffer.source_delay_us = delay_us;
     }
@@ -107,7 +108,7 @@ impl LiveFeed {
         }
     }
 
-    pub fn handle_loss(&mut self, until_us: u64) {
+    pub fn handle_loss(&mut self, until_us: CaptureTime) {
         self.holdback.handle_loss();
         self.guard.handle_late_loss();
         self.guard.declare_gap(until_us);
@@ -129,14 +130,14 @@ impl LiveFeed {
         self.report_skew(earlier_skew_us);
     }
 
-    fn report_skew(&self, earlier_skew_us: Option<i64>) {
+    fn report_skew(&self, earlier_skew_us: Option<SignedMicros>) {
         let tap = &self.shared.name;
         match (earlier_skew_us, self.guard.skew_us()) {
             (None, Some(skew_us)) => tracing::error!(
                 tap,
                 "this host's clock is {:+.3} s off the cluster's, beyond max-skew; dropping packets until that is fixed. \
                  If nodes and taps share a clock that has just been set right, stop them all and start them again",
-                skew_us as f64 / 1e6
+                skew_us.as_secs_f64()
             ),
             (Some(_), None) => tracing::info!(tap, "this host's clock agrees with the cluster's again"),
             _ => {}
@@ -159,7 +160,7 @@ impl LiveFeed {
         let (is_busy, tap) = (self.guard.is_busy(), &self.shared.name);
         let mut state = self.shared.state.lock();
         self.guard.set_was_busy(state.buffer.was_busy);
-        state.buffer.first_frame_us = self.guard.first_frame_us().unwrap_or(u64::MAX);
+        state.buffer.first_frame_us = self.guard.first_frame_us().unwrap_or(CaptureTime::MAX);
         let awaits_frame = state.buffer.awaits_first_frame();
         state.is_busy = Some(is_busy || awaits_frame);
         let is_dark = self.guard.is_dark()
@@ -177,7 +178,7 @@ impl LiveFeed {
     }
 
     /// The capture has shown every frame that it stamped before `time_us`.
-    pub fn advance(&mut self, time_us: u64) {
+    pub fn advance(&mut self, time_us: CaptureTime) {
         self.guard.advance(time_us);
         self.report_darkness();
         let reached_us = self.guard.reached_us();
@@ -225,7 +226,7 @@ pub fn capture(
     let mut rounds = || loop {
         let round = next_round.take().unwrap_or_else(|| interface.poll())?;
         // The interface's own watermark cannot follow a clock that has been set back.
-        let is_set_back = round.watermark_us > wall_us() + slicing.max_skew_us;
+        let is_set_back = round.watermark_us > wall_us().as_capture() + slicing.max_skew_us;
         match crew.as_ref().filter(|_| round.frame_count() >= CREW_FRAMES && !is_set_back) {
             Some(crew) => {
                 next_round = Some(crew.beside(|| feed.handle_round(&round, Some(crew)), || interface.poll()))
@@ -243,7 +244,9 @@ pub fn capture(
             );
         }
         // What the rings held when the tap was told to stop is still read.
-        if shared.state.lock().closing && *closing_us.get_or_insert_with(wall_us) <= round.watermark_us {
+        if shared.state.lock().closing
+            && *closing_us.get_or_insert_with(|| wall_us().as_capture()) <= round.watermark_us
+        {
             return Ok(());
         }
         if is_set_back {

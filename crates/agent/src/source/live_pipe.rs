@@ -9,6 +9,7 @@ use std::time::Duration;
 use crosstap_capture::{Notice, Origin, Repair};
 use crosstap_host::clock::wall_us;
 use crosstap_packet::Frame;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 use parking_lot::Mutex;
 
 use super::Slicing;
@@ -22,7 +23,8 @@ const ROUND: Duration = Duration::from_millis(20);
 
 /// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
 pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
-    let mut feed = LiveFeed::start(shared, slicing, pipe.first_us().unwrap_or_else(wall_us));
+    let mut feed =
+        LiveFeed::start(shared, slicing, pipe.first_us().unwrap_or_else(|| wall_us().as_capture()));
     tracing::warn!(
         tap = shared.name,
         "a pipe may not tell in time what its capture drops, so records may lack packets without being partial; \
@@ -32,11 +34,11 @@ pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyho
         feed.holdback = Holdback::new(PIPE_DELAY_US);
     }
     // It is empty once the feed is closed.
-    let slot = Arc::new(Mutex::new(Some(LivePipe::new(feed, slicing, wall_us()))));
+    let slot = Arc::new(Mutex::new(Some(LivePipe::new(feed, slicing, wall_us().as_capture()))));
     let (reader_slot, notices_slot) = (Arc::clone(&slot), Arc::clone(&slot));
     pipe.listen(Box::new(move |notice| {
         if let Some(live) = &mut *notices_slot.lock() {
-            live.handle_notice(notice, wall_us());
+            live.handle_notice(notice, wall_us().as_capture());
         }
     }));
     let reader = std::thread::spawn(move || {
@@ -54,7 +56,7 @@ pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyho
     while !reader.is_finished() && shared.sleep(ROUND).is_ok() {
         let Some(live) = &mut *slot.lock() else { break };
         live.feed.check_clocks();
-        live.handle_round(wall_us());
+        live.handle_round(wall_us().as_capture());
     }
     let ended = reader.is_finished();
     let live = slot.lock().take();
@@ -83,7 +85,7 @@ struct LivePipe {
 }
 
 impl LivePipe {
-    fn new(feed: LiveFeed, slicing: &Slicing, now_us: u64) -> LivePipe {
+    fn new(feed: LiveFeed, slicing: &Slicing, now_us: CaptureTime) -> LivePipe {
         let pace = PipePace::new(slicing.step_us, slicing.max_skew_us, slicing.max_lag_us, now_us);
         LivePipe { feed, pace, labels: Vec::new(), doubt: None }
     }
@@ -97,7 +99,7 @@ impl LivePipe {
             feed.check_clocks();
         }
         if repair.after_gap {
-            feed.guard.declare_gap(frame.time_us.saturating_add(1));
+            feed.guard.declare_gap(frame.time_us.saturating_add(MICROSECOND));
         }
         feed.push(&frame, repair.restamped);
         if let Some(stamp_us) = origin.stamp_us.filter(|&us| !feed.guard.is_ahead(us)) {
@@ -131,7 +133,7 @@ impl LivePipe {
         }
     }
 
-    fn handle_notice(&mut self, notice: Notice, now_us: u64) {
+    fn handle_notice(&mut self, notice: Notice, now_us: CaptureTime) {
         match notice {
             Notice::Interface(label) => {
                 self.labels.push(label);
@@ -152,7 +154,7 @@ impl LivePipe {
     }
 
     /// The drops lie after their interface's last frame or statistics, and the batches from there on are still held.
-    fn handle_drops(&mut self, frames: u64, now_us: u64) {
+    fn handle_drops(&mut self, frames: u64, now_us: CaptureTime) {
         let before = self.feed.capture_drops.unwrap_or(0);
         let total = *self.feed.capture_drops.insert(before.saturating_add(frames));
         if frames > 0 {
@@ -164,7 +166,7 @@ impl LivePipe {
         }
     }
 
-    fn handle_round(&mut self, now_us: u64) {
+    fn handle_round(&mut self, now_us: CaptureTime) {
         let LivePipe { feed, pace, .. } = self;
         pace.max_lag_us = feed.shared.state.lock().max_lag_us.unwrap_or(pace.max_lag_us);
         let Progress { vouched_us, reached_us, doubt } = pace.handle_round(now_us, feed.guard.is_busy());

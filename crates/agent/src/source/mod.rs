@@ -19,7 +19,7 @@ use crosstap_host::clock::wall_us;
 use crosstap_inputs::{CapturedTap, Pipe, is_pipe};
 use crosstap_protocol::ids::{new_feed, with_steps};
 use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 pub use playback::{Faults, FrameSink, Pace};
 pub use recording::{FrameSource, Recording};
 
@@ -28,7 +28,7 @@ use playback::Playback;
 use recording::Capture;
 
 /// A pipe whose first frame is stamped this close to the present is live.
-const LIVE_PIPE_WITHIN_US: u64 = 10 * SECOND;
+const LIVE_PIPE_WITHIN_US: Micros = Micros::from_secs(10);
 
 /// One tap's input, open and ready to run.
 pub struct Source {
@@ -48,10 +48,10 @@ enum Kind {
 #[derive(Clone)]
 pub(crate) struct Slicing {
     pub sharding: Sharding,
-    pub step_us: u64,
+    pub step_us: Micros,
     pub room: StepRoom,
-    pub max_skew_us: u64,
-    pub max_lag_us: u64,
+    pub max_skew_us: Micros,
+    pub max_lag_us: Micros,
 }
 
 impl Slicing {
@@ -61,7 +61,7 @@ impl Slicing {
         feed
     }
 
-    fn floor(&self, time_us: u64) -> u64 {
+    fn floor(&self, time_us: CaptureTime) -> CaptureTime {
         Grid::new(self.step_us).floor(time_us)
     }
 }
@@ -72,7 +72,10 @@ impl Source {
         let tunnel_ends =
             crosstap_packet::tunnel_ends().map_or_else(String::new, |ends| format!(" {ends:?}"));
         let ports = crosstap_packet::tunnel_ports().map_or_else(String::new, |ports| format!(" {ports:?}"));
-        let describe = |id| format!("{id} {:?}{tunnel_ends}{ports}", faults.outages_us);
+        let outages_us = Vec::from_iter(
+            faults.outages_us.iter().map(|outage| outage.start.as_micros()..outage.end.as_micros()),
+        );
+        let describe = |id| format!("{id} {outages_us:?}{tunnel_ends}{ports}");
         let resumable_feed =
             recording.id.map(|id| with_steps(recording::hash(describe(id).as_bytes()), recording.steps));
         Source::new(resumable_feed, Kind::Played(recording, Playback { pace, live: false, faults }))
@@ -84,11 +87,15 @@ impl Source {
     }
 
     /// Reads a pipe for tap `name`. It is live if its first frame is recent, and else a recording.
-    pub fn pipe(name: &str, path: &Path, clock_offset_us: i64) -> anyhow::Result<Source> {
+    pub fn pipe(name: &str, path: &Path, clock_offset_us: SignedMicros) -> anyhow::Result<Source> {
         let mut pipe = Pipe::open(path, Arc::default());
         let first_us = pipe.wait_for_frame()?;
-        if first_us.is_some_and(|first_us| first_us.abs_diff(wall_us()) < LIVE_PIPE_WITHIN_US) {
-            anyhow::ensure!(clock_offset_us == 0, "{} is live, so its clock cannot be corrected", pipe.name);
+        if first_us.is_some_and(|first_us| first_us.abs_diff(wall_us().as_capture()) < LIVE_PIPE_WITHIN_US) {
+            anyhow::ensure!(
+                clock_offset_us == SignedMicros::ZERO,
+                "{} is live, so its clock cannot be corrected",
+                pipe.name
+            );
             return Ok(Source::new(None, Kind::LivePipe(Box::new(Capture::new(pipe, first_us)?))));
         }
         tracing::info!(

@@ -9,6 +9,7 @@ use crosstap_config::{Config, Identity};
 use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped, Pipe};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Batcher, Feed, ParseCounters, Sharding};
+use crosstap_timing::{CaptureTime, Micros};
 use rayon::prelude::*;
 use siphasher::sip::SipHasher13;
 
@@ -17,7 +18,7 @@ use super::playback::FrameSink;
 /// Frames that the caller supplies, in time order.
 pub trait FrameSource: Send {
     /// The capture time that the frames lie in.
-    fn span_us(&self) -> Range<u64>;
+    fn span_us(&self) -> Range<CaptureTime>;
 
     /// Pushes every frame, unless `sink` refuses more. Returns the CPU time that making the frames took.
     fn run(&self, sink: &mut FrameSink) -> Duration;
@@ -51,7 +52,7 @@ impl EarlyReader for IntoBatches<'_> {
     fn start(&self, tap: &CapturedTap) -> Option<Feed> {
         let IntoBatches(config) = self;
         let key = config.credentials(&Identity::Tap(tap.name.clone())).ok()?.hash_key();
-        let mut feed = Feed::new(Sharding::new(key, config.shards), config.batch.as_micros() as u64);
+        let mut feed = Feed::new(Sharding::new(key, config.shards), Micros::from_duration(config.batch));
         feed.set_tunnel_depth(tap.tunnel_depth);
         Some(feed)
     }
@@ -109,7 +110,7 @@ impl Recording {
     }
 
     /// When the traffic begins, unless there is none.
-    pub fn first_us(&self) -> Option<u64> {
+    pub fn first_us(&self) -> Option<CaptureTime> {
         match &self.frames {
             Frames::Captured(capture, _) => capture.first_us(),
             Frames::Supplied(source) => Some(source.span_us().start),
@@ -120,17 +121,17 @@ impl Recording {
 /// A live pipe, whose frames are passed on as they come.
 pub(super) struct Capture {
     file: CaptureFile,
-    first_us: Option<u64>,
+    first_us: Option<CaptureTime>,
 }
 
 impl Capture {
     /// Waits for the capture's header.
-    pub fn new(pipe: Pipe, first_us: Option<u64>) -> Result<Capture, CaptureError> {
+    pub fn new(pipe: Pipe, first_us: Option<CaptureTime>) -> Result<Capture, CaptureError> {
         Ok(Capture { file: CaptureFile::from_reader(pipe.name.clone(), Box::new(pipe))?, first_us })
     }
 
     /// The first frame's timestamp, if it had come when the pipe was opened.
-    pub fn first_us(&self) -> Option<u64> {
+    pub fn first_us(&self) -> Option<CaptureTime> {
         self.first_us
     }
 
@@ -156,7 +157,7 @@ impl Capture {
             && each(&frame, repair, origin)
         {
             if let Some(burst) = self.file.burst() {
-                rest(burst.corrected(repair.shift_us as i64));
+                rest(burst.corrected(repair.shift_us.signed()));
             }
         }
         Ok(())

@@ -4,11 +4,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use crosstap_analyze::{Analysis, Settings, Tap};
 use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_record::PartialReason;
+use crosstap_timing::CaptureTime;
 
 use crate::drive::{AMPLE_BYTES, RULES, analyse, taps, traffic};
 
 /// The `n`th data segment of one of a few connections.
-fn data(connection: u8, n: u64, time_us: u64) -> Packet {
+fn data(connection: u8, n: u64, time_us: CaptureTime) -> Packet {
     let segment = Segment { time_us, seq: 100 * n as u32, len: 100, flags: Flags::ACK, ..Segment::default() };
     Packet { key: FlowKey::V4([10, 0, 0, 1, 200, connection, 10, 0, 0, 2, 0, 80]), segment }
 }
@@ -33,7 +34,9 @@ fn watch_rounds(analysis: &mut Analysis) -> Arc<AtomicU64> {
 
 #[test]
 fn a_capture_whose_clock_stands_still_is_streamed_in_order() {
-    let feeds = || ["a", "b"].map(|name| tap(name, (0..50_000).map(|n| data(1, n, 5)))).into();
+    let feeds = || {
+        ["a", "b"].map(|name| tap(name, (0..50_000).map(|n| data(1, n, CaptureTime::from_micros(5))))).into()
+    };
     let mut analysis = Analysis::new(feeds(), settings(8 << 20)).unwrap();
     let largest_round = watch_rounds(&mut analysis);
     analysis.for_each(|_| Ok(())).unwrap();
@@ -55,7 +58,12 @@ fn a_flood_in_one_window_is_streamed_within_the_memory() {
 #[test]
 fn taps_that_are_empty_or_decades_apart_cost_nothing() {
     let decade_us = 315_360_000_000_000;
-    let feeds = (0..4).map(|n| tap(&n.to_string(), (0..300 * n).map(move |i| data(1, i, n * decade_us + i))));
+    let feeds = (0..4).map(|n| {
+        tap(
+            &n.to_string(),
+            (0..300 * n).map(move |i| data(1, i, CaptureTime::from_micros(n * decade_us + i))),
+        )
+    });
     let (records, _) = analyse(feeds.collect(), 2, AMPLE_BYTES);
     assert_eq!(records.iter().map(|record| record.c2s.sightings).collect::<Vec<_>>(), [300, 600, 900]);
     assert_eq!(analyse(Vec::new(), 1, AMPLE_BYTES).0, []);
@@ -69,7 +77,7 @@ fn a_fault_makes_partial_only_the_records_that_it_could_have_touched() {
         if second == 20 {
             inlet.fault(anyhow::anyhow!("torn"));
         }
-        inlet.packet(data(second, 0, u64::from(second) * 1_000_000));
+        inlet.packet(data(second, 0, CaptureTime::from_secs(second.into())));
         true
     });
     let (records, outcome) = analyse(vec![faulty], 1, AMPLE_BYTES);
@@ -80,8 +88,11 @@ fn a_fault_makes_partial_only_the_records_that_it_could_have_touched() {
 
 #[test]
 fn a_stopped_run_counts_what_it_read_and_marks_what_was_open() {
-    let mut analysis =
-        Analysis::new(vec![tap("a", (0..).map(|n| data(1, n, n)))], settings(AMPLE_BYTES)).unwrap();
+    let mut analysis = Analysis::new(
+        vec![tap("a", (0..).map(|n| data(1, n, CaptureTime::from_micros(n))))],
+        settings(AMPLE_BYTES),
+    )
+    .unwrap();
     let stop = analysis.stop_flag();
     analysis.on_progress(move |progress| stop.store(progress.frames > 1000, Ordering::Relaxed));
     let mut seen = Vec::new();
@@ -96,7 +107,7 @@ fn a_stopped_run_counts_what_it_read_and_marks_what_was_open() {
 
 #[test]
 fn the_consumers_error_ends_an_endless_run() {
-    let endless = tap("a", (0..).map(|n| data(n as u8, 0, n * 1_000_000)));
+    let endless = tap("a", (0..).map(|n| data(n as u8, 0, CaptureTime::from_secs(n))));
     let error =
         Analysis::new(vec![endless], settings(8 << 20)).unwrap().for_each(|_| anyhow::bail!("disk full"));
     assert_eq!(error.unwrap_err().to_string(), "disk full");

@@ -7,11 +7,15 @@ use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, Feed, Sharding};
+use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
 
 /// Short, so that short traffic has connections that close, and some that resume.
-pub const RULES: Rules =
-    Rules { idle_timeout_us: 1_500_000, resume_window_us: 3_000_000, max_skew_us: 250_000 };
+pub const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_millis(1_500),
+    resume_window_us: Micros::from_secs(3),
+    max_skew_us: Micros::from_millis(250),
+};
 pub const AMPLE_BYTES: usize = 1 << 30;
 
 pub fn traffic(profile: &str) -> Traffic {
@@ -47,7 +51,7 @@ pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Reco
     (records, outcome)
 }
 
-pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step_us: u64) -> Vec<Batch> {
+pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step_us: Micros) -> Vec<Batch> {
     let mut feed = Feed::new(Sharding::new([7; 16], shards), step_us);
     let (mut tap, mut block, mut more) = (traffic.tap(tap), Block::default(), true);
     while more {
@@ -58,10 +62,10 @@ pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step_us: u64) -> Vec<
     std::iter::from_fn(|| feed.batcher.poll_batch()).collect()
 }
 
-pub fn through_slices(traffic: &Traffic, shards: u16, step_us: u64) -> Vec<Record> {
+pub fn through_slices(traffic: &Traffic, shards: u16, step_us: Micros) -> Vec<Record> {
     let feeds: Vec<_> =
         (0..traffic.tap_names().len()).map(|tap| batches(traffic, tap, shards, step_us)).collect();
-    let mut work = BTreeMap::<(u16, u64), Vec<(TapId, &[u8])>>::new();
+    let mut work = BTreeMap::<(u16, CaptureTime), Vec<(TapId, &[u8])>>::new();
     for (tap, batch) in (0..).zip(&feeds).flat_map(|(tap, feed)| feed.iter().map(move |batch| (tap, batch))) {
         for slice in &batch.slices {
             work.entry((slice.shard, batch.step(step_us).start)).or_default().push((tap, &slice.bytes));
@@ -72,7 +76,8 @@ pub fn through_slices(traffic: &Traffic, shards: u16, step_us: u64) -> Vec<Recor
     let out = &mut |record: &Record| records.push(record.clone());
     for shard in 0..shards {
         let mut tracker = Tracker::new(RULES, [9; 16]);
-        for (&(_, start_us), slices) in work.range((shard, 0)..(shard + 1, 0)) {
+        for (&(_, start_us), slices) in work.range((shard, CaptureTime::ZERO)..(shard + 1, CaptureTime::ZERO))
+        {
             tracker.analyse(&mut scratch, start_us..start_us + step_us, slices, out);
         }
         tracker.finish(end_us, out);

@@ -3,6 +3,7 @@
 use crosstap_analyze::Tap;
 use crosstap_packet::{Flags, Frame, Skip, link_type};
 use crosstap_record::{Handshake, Path, Record};
+use crosstap_timing::CaptureTime;
 
 use crate::drive::{AMPLE_BYTES, analyse};
 
@@ -53,8 +54,15 @@ fn tap(name: &str, sent: &[Sent], sees: fn(&Sent) -> bool) -> Tap {
         let Some((count, sent)) = frames.next() else { return false };
         let bytes = ethernet(&sent);
         let (data, wire_len) = (&bytes[..bytes.len().min(96)], bytes.len() as u32);
-        inlet
-            .frame(&Frame { time_us: count * 10_000, link_type: link_type::ETHERNET, wire_len, data }, false);
+        inlet.frame(
+            &Frame {
+                time_us: CaptureTime::from_millis(10 * count),
+                link_type: link_type::ETHERNET,
+                wire_len,
+                data,
+            },
+            false,
+        );
         true
     })
 }

@@ -1,4 +1,5 @@
 use crosstap_slice::WINDOW_US;
+use crosstap_timing::Micros;
 use rand::prelude::*;
 
 use crate::drive::{AMPLE_BYTES, analyse, assert_same_records, taps, through_slices, traffic};
@@ -11,9 +12,12 @@ fn records_do_not_depend_on_batch_length_shards_threads_or_rounds() {
         let traffic = traffic(&format!("{preset},seed={seed},taps={tap_count},pps=10k,duration=5s"));
         let (expected, _) = analyse(taps(&traffic), 1, AMPLE_BYTES);
         assert!(expected.len() > 100);
-        for step_us in
-            [WINDOW_US, 2_000_000, rng.random_range(1000..20_000), rng.random_range(500_000..4_000_000)]
-        {
+        for step_us in [
+            WINDOW_US,
+            Micros::from_secs(2),
+            Micros::from_micros(rng.random_range(1000..20_000)),
+            Micros::from_micros(rng.random_range(500_000..4_000_000)),
+        ] {
             assert_same_records(
                 through_slices(&traffic, rng.random_range(1..200), step_us),
                 expected.clone(),

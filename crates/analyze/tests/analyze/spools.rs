@@ -5,12 +5,13 @@ use crosstap_analyze::{Outcome, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, SpoolWriter};
+use crosstap_timing::Micros;
 use crosstap_traffic::Traffic;
 use rand::prelude::*;
 
 use crate::drive::{AMPLE_BYTES, RULES, analyse, assert_same_records, batches, taps, traffic};
 
-const STEP_US: u64 = 250_000;
+const STEP_US: Micros = Micros::from_millis(250);
 
 fn feed() -> (Traffic, Vec<Batch>) {
     let traffic = traffic("carrier,taps=1,pps=2k,packets=20,duration=10s");

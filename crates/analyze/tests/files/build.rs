@@ -6,16 +6,20 @@ use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use crosstap_analyze::{Analysis, Rules, Settings, Tap, open_taps};
+use crosstap_analyze::{Analysis, Rules, Settings, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::{PartialReason, PartialScope, Record};
+use crosstap_timing::Micros;
 use crosstap_traffic::{Block, Traffic};
 use tempfile::TempDir;
 
 pub const SECOND: i64 = 1_000_000;
 pub const START_US: i64 = 1_767_225_600 * SECOND;
-pub const RULES: Rules =
-    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+pub const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::from_millis(250),
+};
 
 #[derive(Clone)]
 pub struct Frame {
@@ -80,7 +84,7 @@ pub fn generated(profile: &str) -> Vec<Vec<Frame>> {
         while more {
             more = tap.fill(&mut block);
             frames.extend(block.frames().map(|frame| Frame {
-                time_us: frame.time_us as i64,
+                time_us: frame.time_us.as_micros() as i64,
                 is_clients: false,
                 wire_len: frame.wire_len,
                 data: frame.data.into(),
@@ -257,7 +261,7 @@ impl Folder {
             Options { max_skew_us: RULES.max_skew_us, threads: 2, memory_bytes },
         )?;
         let taps = open_taps(inputs.with_complete(paths.is_some()), RULES)?;
-        let offsets_us = taps.iter().map(Tap::clock_correction_us).collect();
+        let offsets_us = taps.iter().map(|tap| tap.clock_correction_us().as_micros()).collect();
         let settings = Settings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
         let mut records = Vec::new();
         let outcome = Analysis::new(taps, settings)?.for_each(|record| {

@@ -502,8 +502,11 @@ fn drops_after_a_clock_step_are_a_gap_at_their_corrected_time() {
         }
         let run = Folder::of(&[("a", pcap(&taps[0])), ("b", file.0)]).run("a b");
         let is_late = |us: u64| (55..56).contains(&((us as i64 - START_US) / SECOND));
-        let mut late =
-            run.records.iter().zip(run.partial()).filter(|(record, _)| is_late(record.first_seen_us));
+        let mut late = run
+            .records
+            .iter()
+            .zip(run.partial())
+            .filter(|(record, _)| is_late(record.first_seen_us.as_micros()));
         late.all(|(_, is_partial)| is_partial)
     };
     assert!(is_marked(150) && !is_marked(0));

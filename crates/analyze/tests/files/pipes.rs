@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use crosstap_analyze::{Analysis, Settings, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::{PartialScope, Path};
+use crosstap_timing::Micros;
 
 use crate::build::*;
 
@@ -69,7 +70,7 @@ fn the_clocks_of_long_pipes_are_compared_beyond_their_starts() {
         let usable =
             run.records.iter().filter(|record| record.partial_scope() != Some(PartialScope::OwnTaps));
         let longest_us = usable.map(|record| record.last_seen_us - record.first_seen_us).max();
-        assert!(longest_us.unwrap() < 2_000_000, "{longest_us:?}");
+        assert!(longest_us.unwrap() < Micros::from_secs(2), "{longest_us:?}");
     }
 }
 

@@ -1,6 +1,7 @@
 //! Endace's Extensible Record Format, as a file of its own or inside pcap and pcapng records.
 
 use crosstap_packet::link_type;
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::{Other, Record, is_header};
 
@@ -51,10 +52,10 @@ impl<'a> Header<'a> {
 
     /// The timestamp is seconds in 32.32 fixed point. Writers round it either way, so a whole
     /// microsecond comes back only through the nearest nanosecond.
-    fn time_us(&self) -> u64 {
+    fn time_us(&self) -> CaptureTime {
         let stamp = u64::from_le_bytes(*self.0.first_chunk().expect("the header is longer"));
         let nanos = ((stamp & 0xffff_ffff) * 1_000_000_000 + (1 << 31)) >> 32;
-        (stamp >> 32) * 1_000_000 + (nanos / 1000).min(999_999)
+        CaptureTime::from_secs(stamp >> 32) + Micros::from_micros((nanos / 1000).min(999_999))
     }
 
     /// The digit 0, a tab and a line break are all record types, but the lengths and counts after them are small.
@@ -71,7 +72,7 @@ impl<'a> Header<'a> {
 /// ERF has no magic number, so its headers must make sense up to the second that is no padding. `None` if more
 /// bytes are needed.
 pub(super) fn is_start(start: &[u8], ended: bool) -> Option<bool> {
-    const YEAR_US: u64 = 365 * 86_400 * 1_000_000;
+    const YEAR_US: Micros = Micros::from_secs(31_536_000);
     const MAX_PADDING_BYTES: usize = 1 << 20;
     let (mut at, mut first_us) = (0, None);
     while at < MAX_PADDING_BYTES {

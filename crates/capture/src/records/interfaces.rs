@@ -2,6 +2,8 @@
 
 use std::collections::HashMap;
 
+use crosstap_timing::CaptureTime;
+
 use super::Other;
 
 const MAX_INTERFACES: usize = 1 << 16;
@@ -33,14 +35,14 @@ pub(crate) enum When {
     /// Between the record just taken and its interface's previous one.
     BeforeRecord,
     /// At any time in this span, which is open where the capture does not say.
-    Between { from_us: Option<u64>, to_us: Option<u64> },
+    Between { from_us: Option<CaptureTime>, to_us: Option<CaptureTime> },
 }
 
 /// What an interface's statistics say of its whole capture.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Stated {
-    pub start_us: Option<u64>,
-    pub end_us: Option<u64>,
+    pub start_us: Option<CaptureTime>,
+    pub end_us: Option<CaptureTime>,
     /// How many frames were captured and not dropped. Zero if they do not say.
     pub frames: u64,
 }

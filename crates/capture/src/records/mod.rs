@@ -12,6 +12,7 @@ mod tests;
 use std::io::{self, Read};
 
 use crosstap_packet::Frame;
+use crosstap_timing::CaptureTime;
 
 pub(crate) use self::buffered::Buffered;
 pub(crate) use self::interfaces::{Drops, InterfaceTable, Stated, When};
@@ -29,7 +30,7 @@ const MAX_FRAME_LEN: usize = 1 << 20;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Record {
     /// `None` if the record has no timestamp, or an impossible one.
-    pub time_us: Option<u64>,
+    pub time_us: Option<CaptureTime>,
     pub link_type: u16,
     pub wire_len: u32,
     /// Its number in [`Records::interfaces`].
@@ -48,7 +49,12 @@ impl Record {
     /// Its frame as it was stamped, or at time zero if it has no timestamp.
     #[inline(always)]
     pub fn frame<'a>(&self, data: &'a [u8]) -> Frame<'a> {
-        Frame { time_us: self.time_us.unwrap_or(0), link_type: self.link_type, wire_len: self.wire_len, data }
+        Frame {
+            time_us: self.time_us.unwrap_or(CaptureTime::ZERO),
+            link_type: self.link_type,
+            wire_len: self.wire_len,
+            data,
+        }
     }
 }
 

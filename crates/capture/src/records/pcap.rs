@@ -1,5 +1,7 @@
 //! The classic pcap format, and its dialects.
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use super::{ByteOrder, InterfaceTable, MAX_FRAME_LEN, Other, Record, erf};
 
 const FILE_HEADER_LEN: usize = 24;
@@ -97,7 +99,9 @@ impl Pcap {
         let fraction = self.order.u32(header, 4);
         let micros = if self.nanoseconds { fraction / 1000 } else { fraction };
         Ok(Record {
-            time_us: Some(u64::from(self.order.u32(header, 0)) * 1_000_000 + u64::from(micros)),
+            time_us: Some(
+                CaptureTime::from_secs(self.order.u32(header, 0).into()) + Micros::from_narrow(micros),
+            ),
             link_type: self.link_type,
             wire_len,
             interface: self.interface,

@@ -3,6 +3,8 @@
 
 use std::collections::HashMap;
 
+use crosstap_timing::{CaptureTime, SignedMicros};
+
 use super::{ByteOrder, InterfaceTable, Other, Record, Stated, When, pcap};
 use crate::timeline::MAX_TIME_US;
 
@@ -39,10 +41,10 @@ struct InterfaceDescription {
     snap_len: u32,
     /// `if_tsresol`: a tick is 10^-n seconds, or 2^-n if the high bit is set.
     resolution: u8,
-    offset_us: i64,
+    offset_us: SignedMicros,
     /// The totals of `isb_ifdrop` and `isb_osdrop`, and when they were last given.
     dropped: [u64; 2],
-    statistics_us: Option<u64>,
+    statistics_us: Option<CaptureTime>,
 }
 
 pub(super) fn is_header(start: &[u8]) -> bool {
@@ -178,7 +180,8 @@ impl Section {
                 }
                 (RESOLUTION, &[resolution]) => interface.resolution = resolution,
                 (OFFSET, value) if let Ok(seconds) = value.try_into() => {
-                    interface.offset_us = (order.u64(seconds) as i64).saturating_mul(1_000_000);
+                    interface.offset_us =
+                        SignedMicros::from_micros((order.u64(seconds) as i64).saturating_mul(1_000_000));
                 }
                 _ => {}
             }
@@ -203,7 +206,9 @@ impl Section {
         let order = self.order;
         let (header, bytes) = block.split_first_chunk::<20>()?;
         let interface = self.interfaces.get_mut(order.u32(header, 8) as usize)?;
-        let time_us = |bytes: &[u8]| interface.time_us(ticks(order, bytes, 0)).filter(|&time_us| time_us > 0);
+        let time_us = |bytes: &[u8]| {
+            interface.time_us(ticks(order, bytes, 0)).filter(|&time_us| time_us > CaptureTime::ZERO)
+        };
         let (mut start_us, mut to_us, mut received) = (None, time_us(&header[12..]), None::<u64>);
         let (mut totals, mut frames, mut has_counters) = (interface.dropped, 0u64, false);
         for (code, value) in options(order, bytes).map_while(Result::ok) {
@@ -265,13 +270,16 @@ fn drop_count(order: ByteOrder, bytes: &[u8]) -> u32 {
 
 impl InterfaceDescription {
     #[inline(always)]
-    fn time_us(&self, ticks: u64) -> Option<u64> {
+    fn time_us(&self, ticks: u64) -> Option<CaptureTime> {
         let micros = match self.resolution {
             6 => ticks,
             9 => ticks / 1000,
             resolution => to_micros(ticks, resolution)?,
         };
-        micros.checked_add_signed(self.offset_us).filter(|&time_us| time_us <= MAX_TIME_US)
+        micros
+            .checked_add_signed(self.offset_us.as_micros())
+            .map(CaptureTime::from_micros)
+            .filter(|&time_us| time_us <= MAX_TIME_US)
     }
 }
 

@@ -1,6 +1,7 @@
 //! The format of Solaris's snoop (RFC 1761).
 
 use crosstap_packet::link_type;
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::{ByteOrder, InterfaceTable, MAX_FRAME_LEN, Other, Record};
 
@@ -43,7 +44,7 @@ impl Snoop {
         }
         Ok(Record {
             has_long_fraction: false,
-            time_us: Some(u64::from(seconds) * 1_000_000 + u64::from(micros)),
+            time_us: Some(CaptureTime::from_secs(seconds.into()) + Micros::from_narrow(micros)),
             link_type: link_type::ETHERNET,
             wire_len,
             interface: self.interface,

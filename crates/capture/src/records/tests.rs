@@ -2,6 +2,8 @@
 
 use std::io::Cursor;
 
+use crosstap_timing::CaptureTime;
+
 use super::{Drops, Records, When};
 use crate::Fault;
 
@@ -108,8 +110,11 @@ fn statistics_report_what_is_new_since_the_last() {
     ]);
     let between =
         |frames, from_us, to_us| Drops { interface: 1, frames, when: When::Between { from_us, to_us } };
-    let expected =
-        [(1, between(3, None, Some(10))), (1, before_record(1, 2)), (1, between(5, Some(30), Some(40)))];
+    let expected = [
+        (1, between(3, None, Some(CaptureTime::from_micros(10)))),
+        (1, before_record(1, 2)),
+        (1, between(5, Some(CaptureTime::from_micros(30)), Some(CaptureTime::from_micros(40)))),
+    ];
     assert_eq!(read.drops, expected);
     assert!(read.fault.is_none());
 }

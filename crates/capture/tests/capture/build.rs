@@ -4,11 +4,11 @@ use std::io::{Cursor, Write};
 
 use crosstap_capture::{CaptureError, CaptureFile};
 use crosstap_packet::Frame;
+use crosstap_timing::{CaptureTime, SECOND};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
-pub const SECOND_US: u64 = 1_000_000;
-pub const START_US: u64 = 1_700_000_000 * SECOND_US;
+pub const START_US: CaptureTime = CaptureTime::from_secs(1_700_000_000);
 
 #[derive(Clone, Copy)]
 pub struct Writer {
@@ -41,9 +41,13 @@ impl Writer {
     }
 
     /// A pcap file whose frames hold their own positions.
-    pub fn pcap(self, times_us: &[u64]) -> Vec<u8> {
-        let record = |(&us, position): (&u64, u32)| {
-            self.pcap_record(us / SECOND_US, us % SECOND_US, &position.to_le_bytes())
+    pub fn pcap(self, times_us: &[CaptureTime]) -> Vec<u8> {
+        let record = |(&us, position): (&CaptureTime, u32)| {
+            self.pcap_record(
+                us.since_zero().as_secs(),
+                (us.since_zero() % SECOND).as_micros(),
+                &position.to_le_bytes(),
+            )
         };
         self.pcap_header(false, 1).into_iter().chain(times_us.iter().zip(0..).flat_map(record)).collect()
     }
@@ -80,7 +84,7 @@ pub fn gzip(bytes: &[u8]) -> Vec<u8> {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Seen {
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     pub link_type: u16,
     pub data: Vec<u8>,
     pub restamped: bool,

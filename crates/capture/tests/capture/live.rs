@@ -13,6 +13,7 @@ use std::time::{Duration, Instant, SystemTime};
 use crosstap_capture::{CaptureError, Fault, Interface, InterfaceOptions};
 use crosstap_packet::{Flags, Marks, Packet, Parser};
 use crosstap_testkit::{enter_namespace, ip};
+use crosstap_timing::{CaptureTime, Micros};
 
 const SMALL: InterfaceOptions = InterfaceOptions { rings: 4, buffer_bytes: 64 << 20 };
 const PAYLOAD_BYTES: usize = 300_000;
@@ -48,8 +49,8 @@ fn transfer(listener: &TcpListener, hosts: &[&str]) {
     });
 }
 
-fn now_us() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+fn now_us() -> CaptureTime {
+    CaptureTime::ZERO + Micros::from_duration(SystemTime::UNIX_EPOCH.elapsed().unwrap())
 }
 
 #[derive(Default)]
@@ -59,14 +60,14 @@ struct Seen {
     merged: u64,
     longest_frame: usize,
     dropped: u64,
-    gap_until_us: u64,
+    gap_until_us: CaptureTime,
     is_up: bool,
 }
 
 /// Polls until the watermark has passed the present, and checks the order of everything.
 fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
     let (until_us, start) = (now_us(), Instant::now());
-    let (mut seen, mut parser, mut time_us) = (Seen::default(), Parser::default(), 0);
+    let (mut seen, mut parser, mut time_us) = (Seen::default(), Parser::default(), CaptureTime::ZERO);
     while time_us <= until_us {
         assert!(start.elapsed() < Duration::from_secs(60), "the watermark is stuck");
         let round = interface.poll()?;
@@ -191,7 +192,7 @@ fn counts_loopback_frames_once_and_reuses_its_blocks() {
     for _ in 0..20 {
         send_on_loopback(1000);
         let seen = catch_up(&mut interface).unwrap();
-        assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (1000, 0, 0));
+        assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (1000, 0, CaptureTime::ZERO));
     }
     assert_eq!(catch_up(&mut interface).unwrap().frames, 0);
 }
@@ -211,7 +212,7 @@ fn overflow_is_counted_and_declared_as_a_gap() {
     catch_up(&mut interface).unwrap();
     send_on_loopback(10);
     let seen = catch_up(&mut interface).unwrap();
-    assert_eq!((seen.frames, seen.gap_until_us), (10, 0));
+    assert_eq!((seen.frames, seen.gap_until_us), (10, CaptureTime::ZERO));
 }
 
 #[test]
@@ -329,7 +330,7 @@ fn frames_that_only_the_hosts_own_stack_drops_are_no_gap() {
     let kinds = [&[0x88, 0xb5][..], &[0x81, 0, 0, 5, 0x88, 0xb5], &[0x88, 0xa8, 0, 5, 0x81, 0, 0, 6, 8, 0]];
     kinds.repeat(100).iter().for_each(|kind| wire.write_all(&frame(kind, 100)).unwrap());
     let seen = catch_up(&mut interface).unwrap();
-    assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (300, 0, 0));
+    assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (300, 0, CaptureTime::ZERO));
 }
 
 /// They would pass for signs of life from a dark mirror.
@@ -364,7 +365,7 @@ fn an_ingress_hook_makes_no_gap_and_hides_none() {
         (0..too_long).for_each(|_| _ = wire.write(&frame(&[0x88, 0x47], 1508)));
         let seen = catch_up(&mut interface).unwrap();
         catch_up(&mut interface).unwrap();
-        (seen.frames, seen.dropped, seen.gap_until_us > 0)
+        (seen.frames, seen.dropped, seen.gap_until_us > CaptureTime::ZERO)
     };
     assert_eq!([0, 0, 5].map(&mut send_with), [(300, 0, false), (300, 0, false), (300, 5, true)]);
 }
@@ -376,7 +377,7 @@ fn software_interfaces_report_their_losses_at_once() {
     }
     raw_pair();
     for name in ["lo", "b"] {
-        assert_eq!(Interface::open(name, SMALL).unwrap().counter_delay_us(), 0);
+        assert_eq!(Interface::open(name, SMALL).unwrap().counter_delay_us(), Micros::ZERO);
     }
 }
 

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use crosstap_capture::CaptureFile;
 use crosstap_packet::Parser;
+use crosstap_timing::CaptureTime;
 
 /// Packets and payload bytes by (source, destination).
 type Totals = BTreeMap<(SocketAddr, SocketAddr), (u64, u64)>;
@@ -19,7 +20,7 @@ fn add(totals: &mut Totals, source: SocketAddr, destination: SocketAddr, packets
 
 fn read(path: &Path) -> Totals {
     let mut file = CaptureFile::open(path).unwrap();
-    let (mut parser, mut totals, mut time_us) = (Parser::default(), Totals::new(), 0);
+    let (mut parser, mut totals, mut time_us) = (Parser::default(), Totals::new(), CaptureTime::ZERO);
     while let Some(frame) = file.next_frame().unwrap() {
         assert!(frame.time_us >= time_us, "{}", path.display());
         time_us = frame.time_us;

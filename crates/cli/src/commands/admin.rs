@@ -11,6 +11,7 @@ use crosstap_node::plain_address;
 use crosstap_protocol::admin::{Admin, MaxLag, SettingsChange, TapSpec};
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::status::{Status, TapState};
+use crosstap_timing::Micros;
 
 use crate::arguments::ConfigFile;
 
@@ -83,10 +84,10 @@ enum Action {
     Set {
         /// A record closes after this much silence
         #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_micros)]
-        idle_timeout: Option<u64>,
+        idle_timeout: Option<Micros>,
         /// For this much longer a silent connection is known again if it goes on; 0 turns that off
         #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_micros)]
-        resume_window: Option<u64>,
+        resume_window: Option<Micros>,
         /// How long to wait for a tap that is silent or behind, or `file` to go by the files again
         #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_max_lag)]
         max_lag: Option<MaxLag>,
@@ -192,10 +193,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn parse_micros(text: &str) -> anyhow::Result<u64> {
+fn parse_micros(text: &str) -> anyhow::Result<Micros> {
     let duration = crosstap_timing::parse_duration(text)?;
     ensure!(duration.subsec_nanos() % 1000 == 0, "it must be a whole number of microseconds");
-    Ok(duration.as_micros() as u64)
+    Ok(Micros::from_duration(duration))
 }
 
 fn parse_max_lag(text: &str) -> anyhow::Result<MaxLag> {

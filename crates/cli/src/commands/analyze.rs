@@ -14,6 +14,7 @@ use crosstap_analyze::{Analysis, Destination, Outcome, Progress, Rules, Settings
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
 use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_slice::ParseCounters;
+use crosstap_timing::Micros;
 use humantime::{format_duration, parse_duration};
 
 use crate::arguments::Timeouts;
@@ -75,7 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .load()?;
     crosstap_host::memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
-    let max_skew = Duration::from_micros(settings.rules.max_skew_us);
+    let max_skew = settings.rules.max_skew_us.to_duration();
     let stop_pipes = Arc::<AtomicBool>::default();
     let mut destination = None;
     if crosstap_inputs::has_pipe(&args.files)? {
@@ -138,9 +139,9 @@ impl Args {
             self.memory.map_or_else(crosstap_host::memory::default_budget_bytes, |size| Ok(size.0))?;
         Ok(Settings {
             rules: Rules {
-                idle_timeout_us: idle_timeout.as_micros() as u64,
-                resume_window_us: resume_window.as_micros() as u64,
-                max_skew_us: max_skew.as_micros() as u64,
+                idle_timeout_us: Micros::from_duration(idle_timeout),
+                resume_window_us: Micros::from_duration(resume_window),
+                max_skew_us: Micros::from_duration(max_skew),
             },
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
             memory_bytes: memory_bytes.try_into()?,

@@ -10,11 +10,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use crosstap_agent::{HoldNote, wall_us};
 use crosstap_protocol::status::TapState;
-use crosstap_timing::{DEFAULT_BATCH_US, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_BATCH_US, Micros, SECOND};
 use serde::Deserialize;
 
 /// A status whose committed time is older than this is from long ago, or from a cluster that is in trouble.
-const OLDEST_STATUS_US: u64 = 60 * SECOND;
+const OLDEST_STATUS_US: Micros = Micros::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -46,7 +46,7 @@ enum Step {
 #[derive(Deserialize)]
 struct PrintedStatus {
     ready: bool,
-    committed_us: u64,
+    committed_us: CaptureTime,
     taps: Vec<PrintedTap>,
 }
 
@@ -60,8 +60,8 @@ struct PrintedTap {
 struct Upgrade {
     status: PrintedStatus,
     notes: Vec<HoldNote>,
-    now_us: u64,
-    downtime_us: u64,
+    now_us: CaptureTime,
+    downtime_us: Micros,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -73,8 +73,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             notes.push(note.with_context(|| format!("{} is not an agent's note", path.display()))?);
         }
     }
-    let upgrade =
-        Upgrade { status, notes, now_us: wall_us(), downtime_us: args.downtime.as_micros().try_into()? };
+    let upgrade = Upgrade {
+        status,
+        notes,
+        now_us: wall_us().as_capture(),
+        downtime_us: Micros::from_duration(args.downtime),
+    };
     let obstacles = upgrade.obstacles(args.step);
     ensure!(obstacles.is_empty(), "not safe:\n  {}", obstacles.join("\n  "));
     let mut out = std::io::stdout();
@@ -98,7 +102,7 @@ impl Upgrade {
         if !self.status.ready {
             return vec!["the cluster is not ready".into()];
         }
-        let age_us = self.now_us.saturating_sub(self.status.committed_us);
+        let age_us = self.now_us.saturating_since(self.status.committed_us);
         if age_us > OLDEST_STATUS_US && self.status.taps.iter().any(|tap| tap.state == TapState::Live) {
             return vec![format!("the status is old, or commits trail by {} s", age_us / SECOND)];
         }
@@ -132,7 +136,7 @@ impl Upgrade {
         if from_us >= committed_us {
             return Some("has a new agent whose packets do not reach back before the committed time".into());
         }
-        let needed_us = self.now_us.saturating_sub(committed_us).saturating_add(self.downtime_us);
+        let needed_us = self.now_us.saturating_since(committed_us).saturating_add(self.downtime_us);
         note.lasts_us.filter(|&lasts_us| lasts_us < needed_us).map(|lasts_us| {
             let [lasts_s, needed_s] = [lasts_us / SECOND, needed_us.div_ceil(SECOND)];
             format!("has to hold {needed_s} s, but its new agent's --buffer lasts for {lasts_s} s")
@@ -142,16 +146,24 @@ impl Upgrade {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_timing::MICROSECOND;
+
     use super::*;
 
     /// The one obstacle, if any, after a change to an upgrade in which the nodes may be stopped.
     fn obstacle(step: Step, change: fn(&mut Upgrade)) -> String {
         let taps = vec![PrintedTap { name: "a".into(), state: TapState::Live, feed: Some(1) }];
-        let (from_us, lasts_us) = (Some(98 * SECOND), Some(34 * SECOND));
+        let (from_us, lasts_us) = (Some(CaptureTime::from_secs(98)), Some(34 * SECOND));
         let mut upgrade = Upgrade {
-            status: PrintedStatus { ready: true, committed_us: 100 * SECOND, taps },
-            notes: vec![HoldNote { tap: "a".into(), feed: 2, from_us, until_us: 102 * SECOND, lasts_us }],
-            now_us: 104 * SECOND,
+            status: PrintedStatus { ready: true, committed_us: CaptureTime::from_secs(100), taps },
+            notes: vec![HoldNote {
+                tap: "a".into(),
+                feed: 2,
+                from_us,
+                until_us: CaptureTime::from_secs(102),
+                lasts_us,
+            }],
+            now_us: CaptureTime::from_secs(104),
             downtime_us: 30 * SECOND,
         };
         change(&mut upgrade);
@@ -162,9 +174,12 @@ mod tests {
     fn nodes_may_stop_only_while_every_live_tap_is_held_with_room_to_spare() {
         let obstacle = |change| obstacle(Step::StopNodes, change);
         assert_eq!(obstacle(|_| {}), "");
-        assert!(obstacle(|it| it.notes[0].from_us = Some(100 * SECOND)).contains("do not reach back"));
-        assert!(obstacle(|it| it.downtime_us += 1).contains("lasts for 34 s"));
-        assert!(obstacle(|it| it.notes[0].until_us = 96 * SECOND).contains("no new agent"));
+        assert!(
+            obstacle(|it| it.notes[0].from_us = Some(CaptureTime::from_secs(100)))
+                .contains("do not reach back")
+        );
+        assert!(obstacle(|it| it.downtime_us += MICROSECOND).contains("lasts for 34 s"));
+        assert!(obstacle(|it| it.notes[0].until_us = CaptureTime::from_secs(96)).contains("no new agent"));
         assert!(obstacle(|it| it.notes[0].from_us = None).contains("no new agent"));
         assert!(obstacle(|it| it.notes[0].tap = "b".into()).contains("no note"));
         assert!(obstacle(|it| it.status.taps[0].state = TapState::Silent).contains("silent"));

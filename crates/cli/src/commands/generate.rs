@@ -3,7 +3,6 @@
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -74,7 +73,7 @@ fn write_capture(mut tap: TapTraffic, path: &Path) -> anyhow::Result<u64> {
     while tap.fill(&mut block) {
         for frame in block.frames() {
             writer.write_packet(&PcapPacket::new(
-                Duration::from_micros(frame.time_us),
+                frame.time_us.since_zero().to_duration(),
                 frame.wire_len,
                 frame.data,
             )?)?;
@@ -102,6 +101,7 @@ fn write_truth(traffic: &Traffic, names: &[String], path: &Path) -> std::io::Res
     for truth in traffic.truth(Sample::ALL) {
         let Truth { client, server, client_isn, first_seen_us, last_seen_us, handshake, rtt_us, .. } = truth;
         write!(out, "{},{},{},{},", client.ip(), client.port(), server.ip(), server.port())?;
+        let [first_seen_us, last_seen_us] = [first_seen_us, last_seen_us].map(|time| time.as_micros());
         write!(out, "{client_isn},{first_seen_us},{last_seen_us},{},{rtt_us}", handshake.as_str())?;
         for way in [&truth.c2s, &truth.s2c] {
             let taps: Vec<_> = way.taps().iter().map(|&tap| names[usize::from(tap)].as_str()).collect();

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use crosstap_agent::{Faults, Pace, Recording, Source};
 use crosstap_config::TapEntry;
+use crosstap_timing::Micros;
 use crosstap_traffic::Profile;
 use humantime::parse_duration;
 
@@ -41,10 +42,10 @@ pub struct Args {
     lag: Vec<(String, Duration)>,
     /// Hold a tap's packets for a while and then deliver them. AT counts from the start of the traffic
     #[arg(long, value_name = "NAME=AT+FOR", value_parser = parse_window)]
-    stall: Vec<(String, Range<u64>)>,
+    stall: Vec<(String, Range<Micros>)>,
     /// Lose a tap's packets for a while, and declare the gap
     #[arg(long, value_name = "NAME=AT+FOR", value_parser = parse_window)]
-    outage: Vec<(String, Range<u64>)>,
+    outage: Vec<(String, Range<Micros>)>,
     #[command(flatten)]
     tunnels: Tunnels,
     #[command(flatten)]
@@ -58,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load()?;
     let recordings = match args.generate.as_ref() {
         Some(profile) if args.live && !agents::names_its_start(profile) => {
-            agents::generate(&profile.starting_at(crosstap_agent::wall_us())?)
+            agents::generate(&profile.starting_at(crosstap_agent::wall_us().as_capture())?)
         }
         Some(profile) => agents::generate(profile),
         None => {
@@ -83,10 +84,10 @@ impl Args {
             ensure!(is_known, "--lag, --stall or --outage names tap {name}, which is not being replayed");
         }
         let origin_us =
-            recordings.iter().filter_map(|(_, recording)| recording.first_us()).min().unwrap_or(0);
+            recordings.iter().filter_map(|(_, recording)| recording.first_us()).min().unwrap_or_default();
         let pace = Pace::starting_at(origin_us);
         let source = |(tap, recording): (TapEntry, Recording)| {
-            let windows = |all: &[(String, Range<u64>)]| {
+            let windows = |all: &[(String, Range<Micros>)]| {
                 let own = all.iter().filter(|(name, _)| *name == tap.name);
                 own.map(|(_, window)| origin_us + window.start..origin_us + window.end).collect()
             };
@@ -109,13 +110,13 @@ fn parse_lag(text: &str) -> anyhow::Result<(String, Duration)> {
     Ok((name.into(), parse_span(lag)?))
 }
 
-/// The window in microseconds from the start of the traffic.
-fn parse_window(text: &str) -> anyhow::Result<(String, Range<u64>)> {
+/// The window is counted from the start of the traffic.
+fn parse_window(text: &str) -> anyhow::Result<(String, Range<Micros>)> {
     let parts = text.split_once('=').and_then(|(name, window)| Some((name, window.split_once('+')?)));
     let (name, (at, length)) = parts.context("expected NAME=AT+FOR, such as west=10s+2s")?;
     let (at, length) = (parse_span(at)?, parse_span(length)?);
     ensure!(!length.is_zero(), "FOR must be more than zero");
-    Ok((name.into(), at.as_micros() as u64..(at + length).as_micros() as u64))
+    Ok((name.into(), Micros::from_duration(at)..Micros::from_duration(at + length)))
 }
 
 fn parse_span(text: &str) -> anyhow::Result<Duration> {

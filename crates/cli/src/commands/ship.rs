@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use crosstap_output::{Destination, Options, Share, Shipper};
 use crosstap_sink::Sink;
+use crosstap_timing::CaptureTime;
 use tokio::net::TcpListener;
 
 use crate::pseudonyms::PseudonymArgs;
@@ -32,7 +33,7 @@ pub struct Args {
     once: bool,
     /// Leave out the files that end before TIME. Later runs remember it, and can only move it back
     #[arg(long, value_name = "TIME", value_parser = crosstap_report::parse_time)]
-    from: Option<u64>,
+    from: Option<CaptureTime>,
     /// Deliver only this share of the files, and leave the others to other processes
     #[arg(long, value_name = "K/N", default_value = "1/1")]
     share: Share,

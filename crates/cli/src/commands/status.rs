@@ -1,7 +1,6 @@
 //! `crosstap status`: the cluster as its leader sees it.
 
 use std::io::{self, Write};
-use std::time::Duration;
 
 use bytesize::ByteSize;
 use crosstap_net::{AdminClient, Identity};
@@ -11,6 +10,7 @@ use crosstap_protocol::status::{
     Membership, NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus,
 };
 use crosstap_report::text::{Format, RowPrinter, Value};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::arguments::ConfigFile;
 use crate::counters::MAX_TAPS_LISTED;
@@ -55,7 +55,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         writeln!(out, "WARNING    {harm}")?;
     }
     writeln!(out, "settings   {}", describe_settings(status))?;
-    if status.committed_us > 0 {
+    if status.committed_us > CaptureTime::ZERO {
         let time = humantime::format_rfc3339_millis(output::system_time(status.committed_us));
         writeln!(out, "committed  {} packets, up to {time}", totals.packets)?;
     }
@@ -66,7 +66,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         totals.partial_records,
         totals.evicted_records,
         totals.late_records,
-        totals.worst_delay_us as f64 / 1e6
+        totals.worst_delay_us.as_secs_f64()
     )?;
     if totals.evicted_dormant > 0 {
         writeln!(out, "dormant    {} evicted, so their connections may count again", totals.evicted_dormant)?;
@@ -102,7 +102,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         }
     }
     for (node, error_us) in status.nodes.iter().filter_map(|node| Some((node, node.clock_error_us?))) {
-        let error_s = (error_us as f64 / 1e5).round() / 10.0;
+        let error_s = (error_us.as_micros() as f64 / 1e5).round() / 10.0;
         writeln!(out, "clock      {} is {error_s:+} s off the other nodes and taps", node.name)?;
     }
     if let Some(ahead_us) = status.time_ahead_us {
@@ -153,8 +153,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     }
     for node in &status.nodes {
         let Some(LongStep { shard, packets, key, taken_us, hangs, .. }) = &node.long_step else { continue };
-        let (label, name, taken_s) =
-            (if *hangs { "HANGS" } else { "busy" }, &node.name, taken_us / 1_000_000);
+        let (label, name, taken_s) = (if *hangs { "HANGS" } else { "busy" }, &node.name, taken_us.as_secs());
         writeln!(
             out,
             "{label:<11}{name} has been on one batch of shard {shard} for {taken_s} s: {packets} packets, the most between {key}"
@@ -175,9 +174,9 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
 pub fn describe_settings(status: &Status) -> String {
     let SettingsStatus { idle_timeout_us, resume_window_us, from_us, max_lag_us, .. } = status.settings;
     let [idle_timeout, resume_window, max_lag] = [idle_timeout_us, resume_window_us, max_lag_us]
-        .map(|us| humantime::format_duration(Duration::from_micros(us)));
+        .map(|setting| humantime::format_duration(setting.to_duration()));
     let from = match from_us {
-        0 => String::new(),
+        CaptureTime::ZERO => String::new(),
         _ => format!(" from {}", humantime::format_rfc3339_millis(output::system_time(from_us))),
     };
     let source = if status.settings.max_lag_from_file { "from the file" } else { "by `admin set`" };
@@ -262,7 +261,7 @@ fn node_row(node: &NodeStatus, status: &Status) -> Vec<Value> {
 
 fn tap_row(tap: &TapStatus) -> Vec<Value> {
     let mut row = Vec::from([&*tap.name, &tap.site, tap.state.as_str()].map(text));
-    row.extend([tap.lag_us, Some(tap.gap_us)].map(|us| number(us.map(|us| us / 1000))));
+    row.extend([tap.lag_us, Some(tap.gap_us)].map(|time| number(time.map(Micros::as_millis))));
     let counters = tap.books.as_ref().map_or(vec![None; 7], |b| {
         let books = [b.read, b.skipped.total(), b.counted, b.refused, b.dropped, b.pending];
         books.map(Some).into_iter().chain([b.capture_drops]).collect()

@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use crosstap_agent::{Faults, Fleet, Pace, Recording, Source, wall_us};
 use crosstap_capture::{ArrivalStamps, InterfaceOptions};
 use crosstap_config::{Config, Identity, NodeEntry};
+use crosstap_timing::{Micros, SignedMicros};
 use crosstap_traffic::{Profile, Traffic};
 
 use crate::agents::{self, AgentArgs};
@@ -43,7 +44,7 @@ pub struct Args {
     /// all taps' files tells how much
     #[arg(long, value_name = "[-]DURATION", value_parser = parse_offset, allow_hyphen_values = true)]
     #[arg(conflicts_with_all = ["interface", "generate", "live"])]
-    clock_offset: Option<i64>,
+    clock_offset: Option<SignedMicros>,
     /// Capture from a network interface
     #[arg(long, value_name = "IF", group = "source")]
     interface: Option<String>,
@@ -152,7 +153,7 @@ impl Args {
             let name = self.interface.as_deref().context("no source is given")?;
             return Source::interface(name, InterfaceOptions { buffer_bytes, ..default });
         }
-        let clock_offset_us = self.clock_offset.unwrap_or(0);
+        let clock_offset_us = self.clock_offset.unwrap_or_default();
         match &self.read[..] {
             [path] if self.live => return Source::live_pipe(path),
             [path] if !path.is_dir() && crosstap_inputs::is_pipe(path).unwrap_or(false) => {
@@ -181,11 +182,14 @@ impl Args {
             ensure!(
                 indices.len() == profile.taps(),
                 "live taps must agree on when their traffic begins: give every one a profile like `{profile},start={}`",
-                wall_us() / 1_000_000 + 10
+                wall_us().since_zero().as_secs() + 10
             );
             profile = profile.starting_at(agents::soon_us())?;
         }
-        ensure!(!self.live || profile.end_us() > wall_us(), "the traffic of `{profile}` is already over");
+        ensure!(
+            !self.live || profile.end_us() > wall_us().as_capture(),
+            "the traffic of `{profile}` is already over"
+        );
         let (traffic, pace) = (Traffic::new(&profile), Pace::wall_clock());
         let source = |index: usize| {
             let recording = crate::generator::recording(&profile, &traffic, index);
@@ -200,10 +204,9 @@ impl Args {
     }
 }
 
-/// In microseconds.
-fn parse_offset(text: &str) -> anyhow::Result<i64> {
+fn parse_offset(text: &str) -> anyhow::Result<SignedMicros> {
     let (sign, span) = text.strip_prefix('-').map_or((1, text), |span| (-1, span));
-    Ok(sign * i64::try_from(crosstap_timing::parse_duration(span)?.as_micros())?)
+    Ok(Micros::from_duration(crosstap_timing::parse_duration(span)?).signed() * sign)
 }
 
 /// The places in `names` of every name and range in `wanted`.

@@ -89,7 +89,7 @@ impl Args {
             ("an idle timeout", "--idle-timeout", self.timeouts.idle_timeout, settings.idle_timeout_us),
             ("a resume window", "--resume-window", self.timeouts.resume_window, settings.resume_window_us),
         ] {
-            let actual = Duration::from_micros(actual_us);
+            let actual = actual_us.to_duration();
             ensure!(
                 wanted.is_none_or(|wanted| wanted == actual),
                 "the cluster in {dir} has {name} of {actual:?}; leave out {option}, and change it with `crosstap admin set`"

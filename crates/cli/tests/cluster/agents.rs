@@ -13,6 +13,7 @@ use crosstap_export::Labels;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Handshake, PartialReason, Record};
+use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, Micros, SECOND};
 
 use crate::harness::*;
 use crate::live_pipe::LivePipe;
@@ -205,8 +206,8 @@ fn a_recording_that_follows_on_within_a_finished_batch_has_those_packets_spooled
     let first_run = read(&rig.sink(), &mut Labels::default());
     assert!(first_run.iter().all(|record| record.partial_reasons.is_empty()));
 
-    let time_us = |at: usize| word(at) as u64 * 1_000_000 + word(at + 4) as u64;
-    let batch_end_us = (time_us(last) + 1).next_multiple_of(rig.cluster.config.batch.as_micros() as u64);
+    let time_us = |at: usize| CaptureTime::from_secs(word(at) as u64) + word(at + 4) as u64 * MICROSECOND;
+    let batch_end_us = (time_us(last) + MICROSECOND).ceil(Micros::from_duration(rig.cluster.config.batch));
     let refused = frames.take_while(|&at| time_us(at) < batch_end_us).count() as u64;
     let counters =
         fail_with(&mut rig.command("tap --name a --read 2.pcap --spool spool"), "packets were refused");
@@ -227,7 +228,7 @@ fn a_recording_that_follows_on_within_a_finished_batch_has_those_packets_spooled
     // Each record that a refused packet could have belonged to names the gap.
     let ends = |record: &Record| BTreeSet::from([record.client, record.server]);
     records.retain(|record| {
-        record.first_seen_us < batch_end_us + IDLE_TIMEOUT.as_micros() as u64
+        record.first_seen_us < batch_end_us + Micros::from_duration(IDLE_TIMEOUT)
             && spooled.iter().any(|lost| ends(lost) == ends(record))
     });
     assert!(!records.is_empty());
@@ -265,14 +266,14 @@ fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled
         printed_counter(&counters, "lost") > 0
             && printed_counter(&counters, "counted") == sightings(&records)
     );
-    let outage_us = records.iter().map(|record| record.first_seen_us).min().unwrap() + 1_250_000;
+    let outage_us = records.iter().map(|record| record.first_seen_us).min().unwrap() + 1_250 * MILLISECOND;
     let (early, late): (Vec<_>, Vec<_>) =
-        records.iter().partition(|record| record.first_seen_us < outage_us + 3_000_000);
+        records.iter().partition(|record| record.first_seen_us < outage_us + 3 * SECOND);
     let touched = early.iter().filter(|record| record.first_seen_us < outage_us);
     assert!(touched.clone().count() > 0 && touched.clone().all(|record| !record.partial_reasons.is_empty()));
     // A later piece is as exposed as its first, and one that was picked up midway may have had an earlier piece.
     let began_us = |record: &Record| match record.handshake {
-        Handshake::Midstream => record.resumed_from_us.unwrap_or(0),
+        Handshake::Midstream => record.resumed_from_us.unwrap_or_default(),
         _ => record.first_seen_us,
     };
     let mut marks = BTreeSet::new();
@@ -346,10 +347,10 @@ fn a_tap_is_not_retired_while_the_cluster_trails_it_by_over_a_minute() {
     let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
     let mut rig = Rig::with_settings(1, &["a"], settings);
     let _tap = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
-    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > CaptureTime::ZERO).unwrap();
     succeed(&mut rig.command("admin add-tap b --site main"));
     let trails = |status: &crosstap_protocol::status::Status| {
-        status.taps[0].watermark_us > Some(status.committed_us + 62_000_000)
+        status.taps[0].watermark_us > Some(status.committed_us + 62 * SECOND)
     };
     rig.cluster.wait_for("wait for b", 2 * LIMIT, trails).unwrap();
     fail_with(&mut rig.command("admin retire-tap a"), "would go through that time without a");

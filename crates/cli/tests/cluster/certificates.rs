@@ -10,9 +10,11 @@ use crosstap_net::{MAX_ADMIN_FRAME_BYTES, Service, Tls};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages::{decode, encode};
 use crosstap_protocol::status::{Status, TapState};
+use crosstap_timing::Micros;
 use tokio::time::timeout;
 
 use crate::clocks::ShiftedClock;
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live_pipe::LivePipe;
 use crate::monitoring::{await_reply, values};
@@ -70,7 +72,7 @@ fn every_certificate_is_rotated_under_live_traffic_and_no_link_of_a_tap_closes()
     let (old_agent, _pipe) = LivePipe::start(&mut command_in(&old, "tap --name a --read - --live"));
     assert!(old_agent.fails().contains("tap a is revoked"));
 
-    let past_us = crosstap_agent::wall_us() + 2 * IDLE_TIMEOUT.as_micros() as u64;
+    let past_us = capture_now() + 2 * Micros::from_duration(IDLE_TIMEOUT);
     let status = wait(&mut rig, "go on", |status| status.committed_us > past_us);
     assert!(status.certificates.len() >= 6 && status.certificates.iter().all(|used| used.generation > 0));
     assert_eq!((status.totals.partial_records, status.totals.late_records), (0, 0));

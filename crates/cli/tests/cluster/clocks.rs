@@ -6,12 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::process::Command;
 use std::time::Duration;
 
-use crosstap_agent::wall_us;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
 use tempfile::TempDir;
 
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live::{PCAP_HEADER, pcap_syn};
 use crate::live_pipe::LivePipe;
@@ -85,12 +85,12 @@ fn packets(status: &Status) -> u64 {
 #[track_caller]
 fn assert_counts(rig: &mut Rig, pipe: &mut LivePipe) {
     let before = wait(rig, "answer", |status| status.taps[0].books.is_some());
-    pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 1)).unwrap();
     let status = wait(rig, "answer the packet", |status| {
         packets(status) > packets(&before) && counters(status).pending == 0
     });
     assert_eq!(counters(&status).counted, counters(&before).counted + 1, "{status:?}");
-    assert!(status.committed_us < wall_us() + SECOND && status.time_ahead_us.is_none(), "{status:?}");
+    assert!(status.committed_us < capture_now() + SECOND && status.time_ahead_us.is_none(), "{status:?}");
 }
 
 #[test]
@@ -118,7 +118,7 @@ fn a_lone_hosts_clock_that_steps_ahead_and_back_costs_only_that_time() {
     let _node = clock.restart_node(&mut rig, 0);
     let command = clock.give_to(rig.command(LIVE_TAP));
     let (_tap, mut pipe) = start_tap(&mut rig, command);
-    let stepped_us = wall_us();
+    let stepped_us = capture_now();
     clock.set(HOUR_S);
     pipe.set_clock(Some(HOUR_S));
     pipe.write_all(&pcap_syn(stepped_us + 3600 * SECOND, 2)).unwrap();
@@ -126,7 +126,7 @@ fn a_lone_hosts_clock_that_steps_ahead_and_back_costs_only_that_time() {
     assert_eq!(counters(&status).dropped, 1, "{status:?}");
     clock.set(0);
     pipe.set_clock(Some(0));
-    let restored_us = wall_us();
+    let restored_us = capture_now();
     wait(&mut rig, "go on", |status| status.taps[0].watermark_us > Some(restored_us));
     assert_counts(&mut rig, &mut pipe);
 }
@@ -134,9 +134,10 @@ fn a_lone_hosts_clock_that_steps_ahead_and_back_costs_only_that_time() {
 #[test]
 fn a_replay_ends_before_a_frame_from_the_future() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let (past_us, future_us) = (wall_us() - 60 * SECOND, 4_000_000_000 * SECOND);
+    let (past_us, future_us) = (capture_now() - 60 * SECOND, CaptureTime::from_secs(4_000_000_000));
     // So many frames that no reader can take them for one bad timestamp.
-    let times_us = (0..5).map(|n| past_us + n).chain((0..200).map(|n| future_us + n));
+    let times_us =
+        (0..5).map(|n| past_us + n * MICROSECOND).chain((0..200).map(|n| future_us + n * MICROSECOND));
     let frames = times_us.flat_map(|time_us| pcap_syn(time_us, 1));
     let file: Vec<_> = PCAP_HEADER.map(u32::to_le_bytes).concat().into_iter().chain(frames).collect();
     std::fs::write(rig.dir.path().join("a.pcap"), file).unwrap();
@@ -161,7 +162,7 @@ fn a_cluster_whose_time_is_ahead_says_so_and_can_be_reset() {
     let command = clock.give_to(rig.command(LIVE_TAP));
     let (tap, mut pipe) = start_tap(&mut rig, command);
     pipe.set_clock(Some(HOUR_S));
-    pipe.write_all(&pcap_syn(wall_us() + 3600 * SECOND, 2)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now() + 3600 * SECOND, 2)).unwrap();
     wait(&mut rig, "count the packet", |status| status.totals.packets == 1);
     drop((tap, node));
 
@@ -190,7 +191,7 @@ fn died_ahead() -> Rig {
     let command = clock.give_to(rig.command(LIVE_TAP));
     let (tap, mut pipe) = start_tap(&mut rig, command);
     pipe.set_clock(Some(HOUR_S));
-    pipe.write_all(&pcap_syn(wall_us() + 3600 * SECOND, 2)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now() + 3600 * SECOND, 2)).unwrap();
     wait(&mut rig, "count the packet", |status| status.totals.packets == 1);
     drop((node, tap));
     rig
@@ -210,7 +211,7 @@ fn a_reset_marks_the_connections_that_it_cuts() {
 fn a_file_that_was_refused_while_the_time_was_ahead_is_counted_after_a_reset() {
     let (mut rig, clock) = (Rig::start(1, &["a"], IDLE_TIMEOUT), ShiftedClock::new(HOUR_S));
     for (name, time_us) in
-        [("ahead.pcap", wall_us() + 3000 * SECOND), ("today.pcap", wall_us() - 60 * SECOND)]
+        [("ahead.pcap", capture_now() + 3000 * SECOND), ("today.pcap", capture_now() - 60 * SECOND)]
     {
         let mut file = PCAP_HEADER.map(u32::to_le_bytes).concat();
         file.extend(pcap_syn(time_us, 1));
@@ -241,7 +242,7 @@ fn a_reset_that_could_not_export_every_connection_is_refused_before_it_retires_a
 fn a_file_that_was_too_far_ahead_goes_on_once_its_time_has_come() {
     let (mut rig, clock) = (Rig::start(1, &["a"], IDLE_TIMEOUT), ShiftedClock::new(-HOUR_S));
     let node = clock.restart_node(&mut rig, 0);
-    let frames = [7200, 1800].into_iter().flat_map(|ago_s| pcap_syn(wall_us() - ago_s * SECOND, 1));
+    let frames = [7200, 1800].into_iter().flat_map(|ago_s| pcap_syn(capture_now() - ago_s * SECOND, 1));
     let file: Vec<_> = PCAP_HEADER.map(u32::to_le_bytes).concat().into_iter().chain(frames).collect();
     std::fs::write(rig.dir.path().join("a.pcap"), file).unwrap();
     let feed = "tap --name a --read a.pcap";

@@ -5,9 +5,10 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crosstap_agent::wall_us;
+use crosstap_timing::SECOND;
 use serde_json::{Value, json};
 
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live_pipe::LivePipe;
 
@@ -57,8 +58,13 @@ impl Clients {
     fn write(&mut self, client: u8, is_from_client: bool, flags: u8, (seq, ack): (u32, u32), len: u16) {
         let mut ends = [([10, 0, 0, client], 5000u16, 70_000), ([10, 0, 1, 1], 80, 900_000)];
         ends.rotate_left(usize::from(!is_from_client));
-        let ([from, to], time_us) = (ends, wall_us());
-        let head = [(time_us / 1_000_000) as u32, (time_us % 1_000_000) as u32, 40, 40 + u32::from(len)];
+        let ([from, to], time_us) = (ends, capture_now());
+        let head = [
+            time_us.since_zero().as_secs() as u32,
+            (time_us.since_zero() % SECOND).as_narrow(),
+            40,
+            40 + u32::from(len),
+        ];
         let frame = [
             &head.map(u32::to_le_bytes).concat()[..],
             &[0x45, 0],

@@ -9,6 +9,7 @@ use crosstap_export::Labels;
 use crosstap_local::{Launch, LocalCluster, Process};
 use crosstap_record::Record;
 use crosstap_sink::Sink;
+use crosstap_timing::CaptureTime;
 use rustix::process::Signal;
 use tempfile::{NamedTempFile, TempDir};
 
@@ -195,4 +196,9 @@ pub fn captures(dir: &Path) -> Vec<PathBuf> {
     let mut paths: Vec<_> = paths.filter(|path| path.to_string_lossy().contains(".pcap")).collect();
     paths.sort();
     paths
+}
+
+/// The timestamp that a packet would get if it were captured now.
+pub fn capture_now() -> CaptureTime {
+    crosstap_agent::wall_us().as_capture()
 }

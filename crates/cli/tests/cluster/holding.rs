@@ -7,12 +7,13 @@ use std::process::{Child, ChildStdin, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use crosstap_agent::history::Event;
-use crosstap_agent::wall_us;
 use crosstap_export::Labels;
 use crosstap_protocol::status::Status;
 use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 use rustix::process::{Pid, Signal, kill_process};
 
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live::pcap_syn;
 use crate::live_pipe::LivePipe;
@@ -34,7 +35,7 @@ fn feed(rig: &Rig, stdin: ChildStdin) -> LivePipe {
     let path = rig.dir.path().join("history");
     let mut pipe = LivePipe::new(stdin);
     wait_until("the agent's start", || path.exists());
-    (0..3).for_each(|port| pipe.write_all(&pcap_syn(wall_us(), port)).unwrap());
+    (0..3).for_each(|port| pipe.write_all(&pcap_syn(capture_now(), port)).unwrap());
     let packets = |line: crosstap_agent::history::Line| match line.event {
         Event::Pushed { slices, .. } => slices.iter().map(|slice| slice.1).sum(),
         _ => 0,
@@ -62,12 +63,12 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
 
 #[test]
 fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_the_taps_gap() {
-    const BATCH_US: u64 = 250_000;
+    const BATCH_US: Micros = Micros::from_millis(250);
     /// A pipe's feed begins up to this long before its agent.
-    const LEAD_US: u64 = 2_000_000 + BATCH_US;
-    let (mut rig, began_us) = (Rig::start(1, &["a"], IDLE_TIMEOUT), wall_us() - LEAD_US);
+    const LEAD_US: Micros = Micros::from_secs(2).plus(BATCH_US);
+    let (mut rig, began_us) = (Rig::start(1, &["a"], IDLE_TIMEOUT), capture_now() - LEAD_US);
     let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
-    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > 0).unwrap();
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > CaptureTime::ZERO).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
     let path = rig.dir.path().join("history");
     let dropped_steps = || {
@@ -75,8 +76,10 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
         lines.filter(|line| matches!(line.event, Event::Ack { status: AckStatus::Dropped, .. })).count()
             as u64
     };
-    wait_until("the overflow", || pipe.write_all(&pcap_syn(wall_us(), 1)).is_ok() && dropped_steps() >= 20);
-    let ended_us = wall_us();
+    wait_until("the overflow", || {
+        pipe.write_all(&pcap_syn(capture_now(), 1)).is_ok() && dropped_steps() >= 20
+    });
+    let ended_us = capture_now();
     rig.cluster.nodes[0].start().unwrap();
     let status = rig.cluster.wait_for("catch up", LIMIT, |status| status.committed_us > ended_us).unwrap();
     let gap_us = status.taps[0].gap_us;
@@ -84,18 +87,21 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
     let missing_us = || {
         let steps = crosstap_agent::history::read(&path).unwrap().into_iter().flat_map(|line| {
             let span_us = match line.event {
-                Event::Pushed { from_us: from_us @ 1.., to_us, lossy: true, .. } => from_us..to_us,
+                Event::Pushed { from_us, to_us, lossy: true, .. } if from_us > CaptureTime::ZERO => {
+                    from_us..to_us
+                }
                 Event::Ack { step_us, status: AckStatus::Dropped, .. } => step_us..step_us + BATCH_US,
-                _ => 0..0,
+                _ => CaptureTime::ZERO..CaptureTime::ZERO,
             };
-            span_us.step_by(BATCH_US as usize)
+            (0..span_us.end.saturating_since(span_us.start).div_ceil(BATCH_US))
+                .map(move |step| span_us.start + step * BATCH_US)
         });
         std::collections::BTreeSet::from_iter(steps.filter(|&us| us < status.committed_us)).len() as u64
             * BATCH_US
     };
-    assert!((20 * BATCH_US..wall_us() - began_us).contains(&gap_us), "{gap_us}");
+    assert!((20 * BATCH_US..capture_now() - began_us).contains(&gap_us), "{gap_us:?}");
     // The history is written a moment late.
-    wait_until(&format!("a history that explains a gap of {gap_us} us"), || gap_us <= missing_us());
+    wait_until(&format!("a history that explains a gap of {gap_us:?}"), || gap_us <= missing_us());
 }
 
 struct KilledOnDrop(Child);
@@ -143,7 +149,7 @@ fn under_nohup_the_agent_outlives_its_terminal() {
     let KilledOnDrop(agent) = &mut agent_without_a_terminal(&rig, "--ignore-signal=HUP");
     let _pipe = feed(&rig, agent.stdin.take().unwrap());
     kill_process(Pid::from_child(agent), Signal::HUP).unwrap();
-    let later_us = wall_us() + 1_000_000;
+    let later_us = capture_now() + SECOND;
     let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);
     rig.cluster.wait_for("hear its tap again", LIMIT, goes_on).unwrap();
 }

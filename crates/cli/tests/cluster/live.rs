@@ -7,14 +7,15 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::thread;
 use std::time::Duration;
 
-use crosstap_agent::wall_us;
 use crosstap_config::Config;
 use crosstap_export::Labels;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Record};
 use crosstap_testkit::ip;
+use crosstap_timing::{CaptureTime, MILLISECOND, MINUTE, SECOND};
 use rustix::process::Signal;
 
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live_pipe::LivePipe;
 
@@ -30,9 +31,10 @@ pub fn wait_past_lead_in(rig: &mut Rig) {
 /// A pcap header for raw IP.
 pub const PCAP_HEADER: [u32; 6] = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 101];
 
-pub fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
-    let head =
-        [(time_us / 1_000_000) as u32, (time_us % 1_000_000) as u32, 40, 40].map(u32::to_le_bytes).concat();
+pub fn pcap_syn(time_us: CaptureTime, port: u8) -> Vec<u8> {
+    let head = [time_us.since_zero().as_secs() as u32, (time_us.since_zero() % SECOND).as_narrow(), 40, 40]
+        .map(u32::to_le_bytes)
+        .concat();
     let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
     let tcp = [4, port, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
     [&head[..], &ip, &tcp].concat()
@@ -42,22 +44,22 @@ pub fn pcap_syn(time_us: u64, port: u8) -> Vec<u8> {
 fn a_live_pipe_exports_while_it_has_only_control_frames_and_spools_what_was_not_counted() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     let (tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --spool spool"));
-    pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 1)).unwrap();
     wait_past_lead_in(&mut rig);
     assert_eq!(rig.wait_for_export(1).len(), 1);
-    pipe.write_all(&pcap_syn(wall_us(), 2)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 2)).unwrap();
     let mut records = rig.wait_for_export(2);
     records.sort_by_key(|record| record.first_seen_us);
     let scopes: Vec<_> = records.iter().map(|record| record.partial_scope()).collect();
     assert_eq!(scopes, [Some(PartialScope::OwnTaps), Some(PartialScope::Origin)]);
 
-    pipe.write_all(&pcap_syn(wall_us() + 600_000_000, 3)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now() + 10 * MINUTE, 3)).unwrap();
     let dropped =
         |status: &Status| status.taps[0].books.as_ref().is_some_and(|counters| counters.dropped == 1);
     let status = rig.cluster.wait_for("hear of the drop", LIMIT, dropped).unwrap();
     assert_eq!(status.taps[0].books.as_ref().unwrap().capture_drops, None, "a pipe does not tell");
     rig.cluster.nodes[0].kill().unwrap();
-    pipe.write_all(&pcap_syn(wall_us(), 4)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 4)).unwrap();
     drop(pipe);
     let counters = tap.succeeds();
     assert!(counters.contains("what the capture lost is unknown"), "{counters}");
@@ -79,10 +81,10 @@ fn write_busy_traffic(pipe: &mut LivePipe) {
     // The frames follow the clock, but are stamped evenly, so that a pause of this thread does not show. A control frame
     // that overtook them would show it.
     pipe.set_clock(None);
-    let began_us = wall_us();
+    let began_us = capture_now();
     for number in 0..250 {
-        let time_us = began_us + 20_000 * u64::from(number);
-        thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
+        let time_us = began_us + u64::from(number) * 20 * MILLISECOND;
+        thread::sleep(time_us.saturating_since(capture_now()).to_duration());
         pipe.write_all(&pcap_syn(time_us, number)).unwrap();
     }
     pipe.set_clock(Some(0));
@@ -102,7 +104,7 @@ fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know
     // The last 100 would have been open for another packet when the darkness began.
     assert!(!has_gap[100..130].contains(&true) && !has_gap[150..].contains(&false), "{has_gap:?}");
 
-    pipe.write_all(&pcap_syn(wall_us(), 255)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 255)).unwrap();
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
 
@@ -112,11 +114,11 @@ fn live_tap(rig: &Rig, spool: &str) -> Command {
 
 /// Returns the tap's state once the new agent has passed some time.
 fn start(rig: &mut Rig, spool: &str) -> (Job, LivePipe, TapState) {
-    let ((tap, pipe), later_us) = (LivePipe::start(&mut live_tap(rig, spool)), wall_us() + 1_000_000);
+    let ((tap, pipe), later_us) = (LivePipe::start(&mut live_tap(rig, spool)), capture_now() + SECOND);
     (tap, pipe, wait_for_watermark(rig, later_us).taps[0].state)
 }
 
-fn wait_for_watermark(rig: &mut Rig, time_us: u64) -> Status {
+fn wait_for_watermark(rig: &mut Rig, time_us: CaptureTime) -> Status {
     rig.cluster
         .wait_for("hear the agent", LIMIT, |status| status.taps[0].watermark_us > Some(time_us))
         .unwrap()
@@ -154,7 +156,7 @@ fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
     second.process.kill().unwrap();
     let (_third, mut pipe, state) = start(&mut rig, "elsewhere");
     assert_eq!(state, TapState::Missing, "the node remembers");
-    pipe.write_all(&pcap_syn(wall_us(), 255)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 255)).unwrap();
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
 
@@ -166,7 +168,7 @@ fn becomes_live(rig: &mut Rig) -> bool {
 fn a_mirror_stays_dark_if_its_agent_moves_while_all_nodes_restart() {
     let mut rig = rig_after_darkness();
     let _agent = start(&mut rig, "elsewhere");
-    let later_us = wall_us() + 5_000_000;
+    let later_us = capture_now() + 5 * SECOND;
     let goes_on = |status: &Status| {
         assert_eq!(status.taps[0].state, TapState::Missing, "the darkness is forgotten");
         status.taps[0].watermark_us > Some(later_us)
@@ -180,7 +182,7 @@ fn a_pipe_with_only_its_hosts_frames_is_not_dark_after_a_restart_even_if_it_was_
     succeed(&mut rig.command("admin set --max-lag 4s"));
     let (mut first, pipe, _) = start(&mut rig, "spool");
     pipe.set_clock(None);
-    wait_for_watermark(&mut rig, wall_us() + 1_000_000);
+    wait_for_watermark(&mut rig, capture_now() + SECOND);
     first.terminate();
     assert!(first.succeeds().contains("no fresh frame"));
     let _second = start(&mut rig, "spool");
@@ -197,7 +199,7 @@ fn a_silent_pipe_is_waited_for_as_long_as_the_clusters_max_lag_says() {
     pipe.set_clock(None);
     let waits = |status: &Status| {
         let tap = &status.taps[0];
-        tap.state != TapState::Missing && tap.watermark_us < Some(wall_us() - 7_000_000)
+        tap.state != TapState::Missing && tap.watermark_us < Some(capture_now() - 7 * SECOND)
     };
     rig.cluster.wait_for("wait for the tap", LIMIT, waits).unwrap();
 }
@@ -213,10 +215,10 @@ fn a_tap_that_is_paused_while_it_judges_a_silence_and_is_given_up_on_spools_its_
     pipe.set_clock(None);
     thread::sleep(Duration::from_secs(2));
     tap.process.signal(Signal::STOP).unwrap();
-    let paused_us = wall_us();
+    let paused_us = capture_now();
     pipe.write_all(&pcap_syn(paused_us, 254)).unwrap();
     other_pipe.write_all(&pcap_syn(paused_us, 255)).unwrap();
-    let has_gone_on = |status: &Status| status.committed_us > paused_us + 3_000_000;
+    let has_gone_on = |status: &Status| status.committed_us > paused_us + 3 * SECOND;
     let counted = rig.cluster.wait_for("give the tap up", LIMIT, has_gone_on).unwrap().totals.packets;
     tap.process.signal(Signal::CONT).unwrap();
     pipe.set_clock(Some(0));
@@ -250,9 +252,9 @@ fn the_time_after_a_pipes_backlog_is_a_gap_since_its_tool_may_have_dropped_frame
     let (_tap, mut pipe, _) = start(&mut rig, "spool");
     wait_past_lead_in(&mut rig);
     pipe.set_clock(None);
-    let held_up = pcap_syn(wall_us(), 2);
+    let held_up = pcap_syn(capture_now(), 2);
     thread::sleep(Duration::from_secs(4));
-    pipe.write_all(&[held_up, pcap_syn(wall_us(), 3)].concat()).unwrap();
+    pipe.write_all(&[held_up, pcap_syn(capture_now(), 3)].concat()).unwrap();
     pipe.set_clock(Some(0));
     let records = rig.wait_for_export(2);
     let record = records.iter().find(|record| record.client.port() == 1026).unwrap();
@@ -351,12 +353,12 @@ fn start_pcapng(rig: &mut Rig, interfaces: usize) -> (Job, ChildStdin) {
     let mut pipe = tap.process.take_stdin().unwrap();
     let section = pcapng_block(0x0a0d_0d0a, &[0x1a2b_3c4d, 1, u32::MAX, u32::MAX], &[]);
     pipe.write_all(&[section, pcapng_block(1, &[101, 0], &[]).repeat(interfaces)].concat()).unwrap();
-    wait_for_watermark(rig, 0);
+    wait_for_watermark(rig, CaptureTime::ZERO);
     (tap, pipe)
 }
 
 fn pcapng_syn(interface: u32, port: u8, options: &[u32]) -> Vec<u8> {
-    let (now_us, mut rest) = (wall_us(), pcap_syn(0, port).split_off(16));
+    let (now_us, mut rest) = (capture_now().as_micros(), pcap_syn(CaptureTime::ZERO, port).split_off(16));
     rest.extend(options.iter().flat_map(|word| word.to_le_bytes()));
     pcapng_block(6, &[interface, (now_us >> 32) as u32, now_us as u32, 40, 40], &rest)
 }

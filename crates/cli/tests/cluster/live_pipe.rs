@@ -5,9 +5,9 @@ use std::process::{ChildStdin, Command, Stdio};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use crosstap_agent::wall_us;
+use crosstap_timing::{CaptureTime, SignedMicros};
 
-use crate::harness::Job;
+use crate::harness::{Job, capture_now};
 use crate::live::{PCAP_HEADER, pcap_syn};
 
 /// Each write goes in one piece between two control frames, which move the tap's watermark.
@@ -37,7 +37,9 @@ impl LivePipe {
                 let Some(state) = shared.upgrade() else { return };
                 let State { stdin, ahead_s } = &mut *state.lock().unwrap();
                 if let Some(ahead_s) = ahead_s {
-                    _ = stdin.write_all(&pcap_igmp(wall_us().saturating_add_signed(*ahead_s * 1_000_000)));
+                    _ = stdin.write_all(&pcap_igmp(
+                        capture_now().saturating_add_signed(SignedMicros::from_secs(*ahead_s)),
+                    ));
                 }
             }
         });
@@ -61,7 +63,7 @@ impl Write for LivePipe {
 }
 
 /// The capturing host may have sent it, so it does not show that the mirror works.
-fn pcap_igmp(time_us: u64) -> Vec<u8> {
+fn pcap_igmp(time_us: CaptureTime) -> Vec<u8> {
     const PROTOCOL_AT: usize = 16 + 9;
     const IGMP: u8 = 2;
     let mut frame = pcap_syn(time_us, 0);

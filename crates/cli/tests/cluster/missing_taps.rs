@@ -4,19 +4,20 @@ use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crosstap_agent::wall_us;
 use crosstap_config::Config;
 use crosstap_protocol::status::{Status, TapState};
+use crosstap_timing::{CaptureTime, MILLISECOND, SECOND};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live::{PCAP_HEADER, pcap_syn};
 use crate::live_pipe::LivePipe;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// 2026-01-01 00:00.
-const START_US: u64 = 1_767_225_600_000_000;
+const START_US: CaptureTime = CaptureTime::from_secs(1_767_225_600);
 
 fn report(sink: &Path, words: &str) -> Vec<Value> {
     let output = crosstap(&format!("report {words} --format jsonl")).arg(sink).output().unwrap();
@@ -24,7 +25,7 @@ fn report(sink: &Path, words: &str) -> Vec<Value> {
     serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
 }
 
-fn pcap(times_us: impl Iterator<Item = u64>, port: u8) -> Vec<u8> {
+fn pcap(times_us: impl Iterator<Item = CaptureTime>, port: u8) -> Vec<u8> {
     let header = PCAP_HEADER.map(u32::to_le_bytes).concat();
     header.into_iter().chain(times_us.flat_map(|time_us| pcap_syn(time_us, port))).collect()
 }
@@ -38,7 +39,7 @@ fn spells(sink: &Path) -> Value {
 fn a_gap_is_reported_to_the_second() {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
     let write = |name: &str, port: u8, seconds: u64| {
-        let times_us = (0..10 * seconds).map(|tenth| START_US + tenth * 100_000);
+        let times_us = (0..10 * seconds).map(|tenth| START_US + tenth * 100 * MILLISECOND);
         std::fs::write(rig.dir.path().join(name), pcap(times_us, port)).unwrap();
     };
     write("a.pcap", 1, 200);
@@ -68,7 +69,7 @@ fn a_stopped_tap_needs_no_retiring_and_a_retired_one_is_still_named() {
     rig.cluster.wait_for("miss b", LIMIT, |status| status.taps[1].state == TapState::Missing).unwrap();
     // Until then, the time before its own start would leave the SYN out.
     std::thread::sleep(2 * IDLE_TIMEOUT);
-    pipe.write_all(&pcap_syn(wall_us(), 1)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 1)).unwrap();
     rig.wait_for_export(1);
 
     let wait_for_row = |words: &str, is_wanted: &dyn Fn(&Value) -> bool| {
@@ -93,15 +94,17 @@ fn a_stalled_tap_has_a_gap_up_to_the_order_that_retires_it() {
     let rig = &mut Rig::with_settings(1, &["a", "b"], settings);
     let [_a, (mut b, _pipe)] = ["a", "b"]
         .map(|name| LivePipe::start(&mut rig.command(&format!("tap --name {name} --live --read -"))));
-    let is_fed = |status: &Status| status.committed_us > 0 && status.taps[1].watermark_us.is_some();
+    let is_fed =
+        |status: &Status| status.committed_us > CaptureTime::ZERO && status.taps[1].watermark_us.is_some();
     rig.cluster.wait_for("commit", LIMIT, is_fed).unwrap();
     b.process.signal(Signal::STOP).unwrap();
-    let trails =
-        |status: &Status| status.taps[1].state == TapState::Silent && status.taps[1].lag_us > Some(4_000_000);
+    let trails = |status: &Status| {
+        status.taps[1].state == TapState::Silent && status.taps[1].lag_us > Some(4 * SECOND)
+    };
     let before_us = rig.cluster.wait_for("wait for b", LIMIT, trails).unwrap().taps[1].gap_us;
     succeed(&mut rig.command("admin retire-tap b"));
     rig.cluster
-        .wait_for("book the gap", LIMIT, |status| status.taps[1].gap_us > before_us + 3_000_000)
+        .wait_for("book the gap", LIMIT, |status| status.taps[1].gap_us > before_us + 3 * SECOND)
         .unwrap();
 }
 

@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crosstap_agent::wall_us;
 use crosstap_protocol::status::TapState;
 use crosstap_testkit::find_program;
+use crosstap_timing::{CaptureTime, HOUR};
 
-use crate::harness::{Job, LIMIT, Rig, crosstap, succeed};
+use crate::harness::{Job, LIMIT, Rig, capture_now, crosstap, succeed};
 use crate::live::{PCAP_HEADER, pcap_syn};
 use crate::live_pipe::LivePipe;
 
@@ -121,7 +121,7 @@ fn a_tap_with_no_packet_counted_and_a_full_spool_shows_everywhere() {
 
     pipe.set_clock(None);
     let all_refused = rig.cluster.wait_for("notice the refusals", LIMIT, |status| {
-        pipe.write_all(&pcap_syn(wall_us() + 86_400_000_000, 1)).unwrap();
+        pipe.write_all(&pcap_syn(capture_now() + 24 * HOUR, 1)).unwrap();
         status.taps[0].all_refused
     });
     assert_eq!(all_refused.unwrap().taps[0].books.as_ref().unwrap().counted, 0);
@@ -187,7 +187,7 @@ fn data_health_fails_while_files_wait_or_nothing_commits_and_passes_again() {
     std::fs::rename(&sink, &moved).unwrap();
     let mut capture = PCAP_HEADER.map(u32::to_le_bytes).concat();
     (0..30).for_each(|second| {
-        capture.extend(pcap_syn(1_700_000_000_000_000 + second * 1_000_000, 1 + second as u8))
+        capture.extend(pcap_syn(CaptureTime::from_secs(1_700_000_000 + second), 1 + second as u8))
     });
     std::fs::write(rig.dir.path().join("old.pcap"), capture).unwrap();
     let feed = |tap| Job::start(&mut rig.command(&format!("tap --name {tap} --read old.pcap")));

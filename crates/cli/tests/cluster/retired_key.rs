@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use crosstap_agent::wall_us;
 use crosstap_config::Identity;
 use crosstap_net::{Client, Reader, Service, Target, Tls, Writer};
 use crosstap_protocol::clock::{ClockId, ClockSample};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, ShardId};
 use crosstap_protocol::messages::{self, Data, Heartbeat, Hello, Part, ToNode, ToTap};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros};
 use tokio::time::timeout;
 
 use crate::harness::*;
@@ -41,14 +41,18 @@ fn hello(rig: &Rig) -> ToNode {
         feed: 1,
         live: true,
         shards: config.shards,
-        step_us: config.batch.as_micros() as u64,
+        step_us: Micros::from_duration(config.batch),
         span: None,
     })
 }
 
 fn clock_of(host: u64) -> ToNode {
-    let clock =
-        ClockSample { id: ClockId { host, process: host }, wall_us: wall_us(), jump_us: 0, steady_for_us: 0 };
+    let clock = ClockSample {
+        id: ClockId { host, process: host },
+        wall_us: crosstap_agent::wall_us(),
+        jump_us: SignedMicros::ZERO,
+        steady_for_us: Micros::ZERO,
+    };
     ToNode::Heartbeat(Heartbeat { clock: Some(clock), ..Heartbeat::default() })
 }
 
@@ -86,8 +90,17 @@ fn it_gets_a_small_frame_and_a_deadline() {
         greeter.send(&hello(&rig).encode()).await.unwrap();
         let (large, mut writer) = connect(&rig, "retired").await;
         let (gaps, slice) = Default::default();
-        let parts = vec![Part { shard: ShardId(0), covers_us: 1, gaps, slice, packets: 0 }; 10_000];
-        _ = writer.send(&ToNode::Data(Data { step_start_us: 0, settled_us: 0, parts }).encode()).await;
+        let parts = vec![Part { shard: ShardId(0), covers_us: MICROSECOND, gaps, slice, packets: 0 }; 10_000];
+        _ = writer
+            .send(
+                &ToNode::Data(Data {
+                    step_start_us: CaptureTime::ZERO,
+                    settled_us: CaptureTime::ZERO,
+                    parts,
+                })
+                .encode(),
+            )
+            .await;
         for reader in [large, silent, rejected] {
             ends(reader).await;
         }

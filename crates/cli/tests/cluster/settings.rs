@@ -4,12 +4,12 @@ use std::io::Write;
 use std::time::Duration;
 use std::{fs, thread};
 
-use crosstap_agent::wall_us;
 use crosstap_config::Config;
 use crosstap_export::layout::{RECORDS, minute_folder};
 use crosstap_protocol::status::{SettingsStatus, Status};
 use crosstap_timing::SECOND;
 
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live::pcap_syn;
 use crate::live_pipe::LivePipe;
@@ -70,7 +70,7 @@ fn the_file_counts_until_a_setting_is_set() {
 fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     let mut rig = Rig::start(3, &["a"], Duration::from_secs(1));
     let (_tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read -"));
-    pipe.write_all(&pcap_syn(wall_us(), 0)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 0)).unwrap();
     rig.wait_for_export(1);
 
     // A control frame could pass the times of the next two.
@@ -79,7 +79,7 @@ fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     let from_us = settings(&mut rig).from_us;
     // Each of these waits for its own time. The first is overdue when the change comes, and the second not.
     for (time_us, port) in [(from_us - SECOND * 3 / 2, 1), (from_us - SECOND / 2, 2)] {
-        thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
+        thread::sleep(time_us.saturating_since(capture_now()).to_duration());
         pipe.write_all(&pcap_syn(time_us, port)).unwrap();
     }
     pipe.set_clock(Some(0));

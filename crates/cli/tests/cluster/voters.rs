@@ -8,6 +8,7 @@ use crosstap_protocol::admin::Admin;
 use crosstap_protocol::status::{Status, TapState};
 use rustix::process::Signal;
 
+use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live::pcap_syn;
 use crate::live_pipe::LivePipe;
@@ -189,7 +190,7 @@ fn a_running_agent_follows_the_only_node_to_the_address_in_its_file() {
     let (_tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
     wait(&mut rig, "hear its tap", |status| status.taps[0].state == TapState::Live);
     let _node = move_only_node(&mut rig);
-    pipe.write_all(&pcap_syn(crosstap_agent::wall_us(), 1)).unwrap();
+    pipe.write_all(&pcap_syn(capture_now(), 1)).unwrap();
     assert_eq!(sightings(&rig.wait_for_export(1)), 1);
 }
 

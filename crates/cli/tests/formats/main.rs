@@ -14,6 +14,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
+use crosstap_timing::{Micros, SECOND};
 use harness::{Job, LIMIT, crosstap, fail_with, printed_counter, succeed};
 use tempfile::TempDir;
 
@@ -264,7 +265,7 @@ fn a_cluster_that_has_stored_nothing_over_anothers_pieces_keeps_its_data_directo
 }
 
 /// Covers the Raft log and snapshot, the bundles, the open connections in them, the outbox and a file's feed id.
-fn carry_on(samples: &Samples, max_lag_us: u64) -> Table {
+fn carry_on(samples: &Samples, max_lag_us: Micros) -> Table {
     let _turn = Samples::take_turn("cluster");
     let start =
         |name| Job::start(&mut samples.command(&format!("node --name {name} --memory 256MiB --workers 2")));
@@ -279,7 +280,7 @@ fn carry_on(samples: &Samples, max_lag_us: u64) -> Table {
     }
     let status = samples.wait_for("cluster", |status| status["finished"] == true);
     let settings = ["idle_timeout_us", "resume_window_us", "max_lag_us"].map(|key| &status["settings"][key]);
-    assert_eq!(settings, [20_000_000, 600_000_000, max_lag_us]);
+    assert_eq!(settings, [20_000_000, 600_000_000, max_lag_us.as_micros()]);
 
     let (found, expected) = (samples.print("records cluster/records"), samples.answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &facts());
@@ -292,20 +293,20 @@ fn carry_on(samples: &Samples, max_lag_us: u64) -> Table {
 #[test]
 fn a_killed_cluster_of_version_1_carries_on_and_exports_every_packet_once() {
     let samples = Samples::copy("v1");
-    assert_reports_add_up_to(&carry_on(&samples, 10_000_000), &samples);
+    assert_reports_add_up_to(&carry_on(&samples, 10 * SECOND), &samples);
 }
 
 #[test]
 fn a_killed_cluster_of_version_2_knows_its_dormant_connections_and_books_nothing_twice() {
-    assert_dormant_connections_carry_on(Samples::copy("v2"), 30_000_000);
+    assert_dormant_connections_carry_on(Samples::copy("v2"), 30 * SECOND);
 }
 
 #[test]
 fn a_killed_cluster_of_version_3_knows_its_dormant_connections_and_books_nothing_twice() {
-    assert_dormant_connections_carry_on(Samples::copy("v3"), 24_000_000);
+    assert_dormant_connections_carry_on(Samples::copy("v3"), 24 * SECOND);
 }
 
-fn assert_dormant_connections_carry_on(samples: Samples, max_lag_us: u64) {
+fn assert_dormant_connections_carry_on(samples: Samples, max_lag_us: Micros) {
     let (found, expected) = (carry_on(&samples, max_lag_us), samples.answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &["client_ip", "client_port", "first_seen", "resumed_from"]);
     let bytes =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_export::layout::{RecordPath, minute_of};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime, WallTime};
 
 use crate::copies::{Replication, SlowDisks};
 use crate::node::{Context, Output, RequestId};
@@ -69,8 +69,9 @@ impl InFlight {
     }
 
     /// How long it has taken, less an allowance for its size and for the copies that its own had to queue behind.
-    pub fn age_us(&self, now: SteadyTime) -> u64 {
-        (now - self.started_at).saturating_sub((self.ahead_bytes + self.bytes) / SLOWEST_BYTES_PER_US)
+    pub fn age_us(&self, now: SteadyTime) -> Micros {
+        (now - self.started_at)
+            .saturating_sub((self.ahead_bytes + self.bytes) / SLOWEST_BYTES_PER_US * MICROSECOND)
     }
 
     pub fn whole_shards(&self) -> impl Iterator<Item = ShardId> {
@@ -116,7 +117,7 @@ impl InFlight {
         &mut self,
         cx: &mut Context,
         slow_disks: &mut SlowDisks,
-        start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
+        start_us: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) {
         if let Phase::Storing(replication) = &mut self.phase
             && let Some(stored) = replication.poll(cx, slow_disks)
@@ -155,7 +156,7 @@ impl InFlight {
         &self,
         cluster: &ClusterState,
         stored: &BTreeMap<ObjectId, ObjectRef>,
-        start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
+        start_us: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) -> Vec<OutboxFile> {
         let file = |(path, id): &(String, ObjectId)| OutboxFile {
             object: stored[id].clone(),

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
 use crosstap_protocol::ids::{CommitId, CommitRange, ShardId};
-use crosstap_timing::{RETRY_US, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, RETRY_US, SteadyTime, WallTime};
 use in_flight::InFlight;
 pub(crate) use timer::CommitTimer;
 
@@ -85,7 +85,7 @@ impl Commits {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        start_us: impl Fn(&ClusterState, u64) -> Option<u64>,
+        start_us: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) -> Option<Vec<Commit>> {
         self.in_flight.iter_mut().for_each(|commit| commit.store(cx, &mut self.slow_disks, &start_us));
         let (mut ready, mut deltas) = (Vec::new(), 0);
@@ -116,13 +116,16 @@ impl Commits {
     }
 
     /// How long the oldest has taken, less an allowance for its size.
-    pub fn age_us(&self, now: SteadyTime) -> u64 {
-        self.in_flight.front().map_or(0, |commit| commit.age_us(now))
+    pub fn age_us(&self, now: SteadyTime) -> Micros {
+        self.in_flight.front().map_or(Micros::ZERO, |commit| commit.age_us(now))
     }
 
     /// The same for the oldest that is not yet stored.
-    pub fn unstored_us(&self, now: SteadyTime) -> u64 {
-        self.in_flight.iter().find(|commit| commit.stored().is_none()).map_or(0, |commit| commit.age_us(now))
+    pub fn unstored_us(&self, now: SteadyTime) -> Micros {
+        self.in_flight
+            .iter()
+            .find(|commit| commit.stored().is_none())
+            .map_or(Micros::ZERO, |commit| commit.age_us(now))
     }
 
     fn storing_bytes(&self) -> u64 {

@@ -38,7 +38,7 @@ impl Case {
         let is_whole = long_chains == [SHARD];
         let shards = vec![ShardCut {
             shard: SHARD,
-            position_us: commit.sequence,
+            position_us: CaptureTime::from_micros(commit.sequence),
             open_connections: 0,
             delta: Object::new(ObjectId { commit, content: Content::Delta(SHARD) }, vec![0; bytes].into()),
             is_whole,
@@ -74,7 +74,7 @@ impl Case {
         Arc::make_mut(&mut self.cx.cluster).apply(&Command::Advance { commits, published: Vec::new() });
         assert!(self.cx.cluster.member(ME).up, "the node is fenced");
         std::iter::from_fn(|| self.commits.pop_accepted(&self.cx.cluster))
-            .map(|cuts| cuts[0].position_us)
+            .map(|cuts| cuts[0].position_us.as_micros())
             .collect()
     }
 }
@@ -134,7 +134,7 @@ fn a_commit_is_not_called_stalled_for_the_time_that_a_large_one_before_it_needs(
     case.seal(0);
     let first = case.store(1);
     case.apply(first);
-    assert_eq!(case.commits.age_us(case.cx.now + SECOND), 950_000);
+    assert_eq!(case.commits.age_us(case.cx.now + SECOND), Micros::from_millis(950));
 }
 
 #[test]

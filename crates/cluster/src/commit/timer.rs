@@ -4,26 +4,33 @@
 //! and waiting for a commit are then the same time. A backlog is committed as fast as it is analysed, and so is the time that
 //! a takeover or a give-up sets free. Changes that this leaves waiting, as all of a recording's do, are due once an interval.
 
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 
 pub(crate) struct CommitTimer {
-    interval_us: u64,
-    step_us: u64,
+    interval_us: Micros,
+    step_us: Micros,
     /// The position of the slowest shard.
-    analysed_us: u64,
+    analysed_us: CaptureTime,
     /// Where that was at the last cut, or where a shard that has been loaded since began.
-    cut_us: u64,
+    cut_us: CaptureTime,
     started_at: Option<SteadyTime>,
     /// When the first change since then was reported.
     changed_at: Option<SteadyTime>,
 }
 
 impl CommitTimer {
-    pub fn new(interval_us: u64, step_us: u64) -> CommitTimer {
-        CommitTimer { interval_us, step_us, analysed_us: 0, cut_us: 0, started_at: None, changed_at: None }
+    pub fn new(interval_us: Micros, step_us: Micros) -> CommitTimer {
+        CommitTimer {
+            interval_us,
+            step_us,
+            analysed_us: CaptureTime::ZERO,
+            cut_us: CaptureTime::ZERO,
+            started_at: None,
+            changed_at: None,
+        }
     }
 
-    pub fn handle_progress(&mut self, now: SteadyTime, analysed_us: u64, has_changes: bool) {
+    pub fn handle_progress(&mut self, now: SteadyTime, analysed_us: CaptureTime, has_changes: bool) {
         self.cut_us = if has_changes { self.cut_us.min(analysed_us) } else { analysed_us };
         self.analysed_us = analysed_us;
         self.changed_at = has_changes.then(|| self.changed_at.unwrap_or(now));
@@ -53,7 +60,7 @@ mod tests {
     /// The times of the commits in the first 7 s, after one at 0.1 s. `positions` gives those of the slowest shard and the
     /// quickest at each time. All are in milliseconds.
     fn commits_ms(step_ms: u64, is_live: bool, positions: impl Fn(u64) -> [u64; 2]) -> Vec<u64> {
-        let at = |ms| SteadyTime::from_micros(ms * MILLISECOND);
+        let at = SteadyTime::from_millis;
         let mut timer = CommitTimer::new(2 * SECOND, step_ms * MILLISECOND);
         let mut committed = [0; 2];
         timer.handle_start(at(100));
@@ -61,7 +68,7 @@ mod tests {
             let positions = positions(now_ms);
             // A shard that has just been loaded has no changes.
             committed[0] = positions[0].min(committed[0]);
-            timer.handle_progress(at(now_ms), positions[0] * MILLISECOND, positions != committed);
+            timer.handle_progress(at(now_ms), CaptureTime::from_millis(positions[0]), positions != committed);
             let is_due = timer.is_due(at(now_ms), || is_live);
             if is_due {
                 timer.handle_start(at(now_ms));

@@ -138,7 +138,7 @@ fn measure(cluster: &ClusterState, reports: &[(NodeId, &Report)]) -> Vec<(NodeId
 mod tests {
     use std::ops::Range;
 
-    use crosstap_timing::SECOND;
+    use crosstap_timing::CaptureTime;
 
     use super::*;
     use crate::state::Command;
@@ -148,7 +148,7 @@ mod tests {
 
     impl Pair {
         fn new() -> Pair {
-            Pair(ClusterState::sample(&[SECOND; 2]), Capacities::default())
+            Pair(ClusterState::sample(&[CaptureTime::from_secs(1); 2]), Capacities::default())
         }
 
         /// `busy` says how busy a full share keeps each. Gives the ratings in the end.
@@ -162,7 +162,7 @@ mod tests {
                     Report { shards: shards.into(), usage: Some(usage), ..Report::default() }
                 });
                 let reports: Vec<_> = NodeId::all().zip(&reports).collect();
-                let capacities = self.1.review(&self.0, &reports, SteadyTime::from_micros(second * SECOND));
+                let capacities = self.1.review(&self.0, &reports, SteadyTime::from_secs(second));
                 self.0.apply(&Command::Rate { placed_version: self.0.placed_version, capacities });
             }
             ratings(&self.0)

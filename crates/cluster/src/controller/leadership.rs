@@ -4,18 +4,18 @@
 
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Report;
-use crosstap_timing::{HEARTBEAT_US, RECONNECT_US, RETRY_US, ROUND_TRIP_US, SECOND, SteadyTime};
+use crosstap_timing::{HEARTBEAT_US, Micros, RECONNECT_US, RETRY_US, ROUND_TRIP_US, SteadyTime};
 
 /// A voter says that it hears the nodes whose last report is newer than this.
-pub const HEARD_US: u64 = 2 * HEARTBEAT_US;
+pub const HEARD_US: Micros = HEARTBEAT_US.times(2);
 /// A voter may say so for this long after a dead node's last report reached the leader: it may have had one report
 /// more, and both that and its own take time.
-pub const HEARSAY_US: u64 = HEARD_US + HEARTBEAT_US + ROUND_TRIP_US;
+pub const HEARSAY_US: Micros = HEARD_US.plus(HEARTBEAT_US).plus(ROUND_TRIP_US);
 /// How long a leader that has asked another voter to take over leaves the nodes alone that it does not hear.
-const HAND_OVER_US: u64 = 2 * RETRY_US;
+const HAND_OVER_US: Micros = RETRY_US.times(2);
 
 /// How long a leader's copy of the cluster state may lack what another node's has.
-const OUTDATED_US: u64 = 2 * SECOND;
+const OUTDATED_US: Micros = Micros::from_secs(2);
 
 /// Asks Raft for another leader, if possible `heir`. Nothing may come of it.
 #[derive(Clone, Copy, Debug, PartialEq)]

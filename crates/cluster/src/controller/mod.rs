@@ -36,7 +36,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::Report;
 use crosstap_timing::{
-    COOL_DOWN_US, CUT_OFF_US, HEARTBEAT_US, RETRY_US, SECOND, STALL_US, STARTUP_WAIT_US, SteadyTime,
+    COOL_DOWN_US, CUT_OFF_US, HEARTBEAT_US, Micros, RETRY_US, SECOND, STALL_US, STARTUP_WAIT_US, SteadyTime,
 };
 
 /// A commit has stalled only if it has also taken this many times as long as most nodes' do. When all links are
@@ -45,8 +45,8 @@ const STALL_FACTOR: u64 = 4;
 
 pub struct Controller {
     me: NodeId,
-    failure_timeout_us: u64,
-    commit_interval_us: u64,
+    failure_timeout_us: Micros,
+    commit_interval_us: Micros,
     /// Raft's, which may differ from those that are declared.
     pub voters: Vec<NodeId>,
     leadership: Leadership,
@@ -219,9 +219,9 @@ impl Controller {
     }
 
     /// The nodes' commit intervals differ while a change is rolled out.
-    fn longest_interval_us(&self, now: SteadyTime) -> u64 {
+    fn longest_interval_us(&self, now: SteadyTime) -> Micros {
         let reports = self.nodes.keys().filter_map(|&node| self.fresh_report(node, now));
-        reports.map(|report| report.commit_interval_us).fold(self.commit_interval_us, u64::max)
+        reports.map(|report| report.commit_interval_us).fold(self.commit_interval_us, Micros::max)
     }
 
     /// A voter that would have fewer nodes to fence.
@@ -291,20 +291,21 @@ impl Controller {
         cluster: &ClusterState,
         cut_off: &BTreeSet<NodeId>,
         excuses: &BTreeSet<TapId>,
-        leading_for_us: u64,
+        leading_for_us: Micros,
         now: SteadyTime,
     ) -> Vec<Health> {
         let counts = cluster.shard_counts();
         let owners = cluster.nodes().filter(|&(node, _)| counts[node.index()] > 0);
         let heard = owners.filter(|&(node, _)| self.fresh_report(node, now).is_some());
         let heard: Vec<_> = heard.map(|(node, _)| &self.nodes[&node]).collect();
-        let limit_us = |longest_us: fn(&NodeMonitor, SteadyTime) -> u64| {
+        let limit_us = |longest_us: fn(&NodeMonitor, SteadyTime) -> Micros| {
             let mut usual_us: Vec<_> = heard.iter().map(|monitor| longest_us(monitor, now)).collect();
             usual_us.sort_unstable();
             // The lower median, so that one of two nodes can stall.
-            let usual_us = usual_us.get(usual_us.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+            let usual_us =
+                usual_us.get(usual_us.len().saturating_sub(1) / 2).copied().unwrap_or(Micros::ZERO);
             // Whatever has caused an election may have held commits up too.
-            if leading_for_us > 2 * SECOND { STALL_US.max(STALL_FACTOR * usual_us) } else { u64::MAX }
+            if leading_for_us > 2 * SECOND { STALL_US.max(STALL_FACTOR * usual_us) } else { Micros::MAX }
         };
         // Copies need no leader. So a slow leader, which slows all commits, excuses no slow copy, not even its own.
         let (stall_us, store_stall_us) =

@@ -10,7 +10,7 @@ use super::shares::Shares;
 use crate::copies::QUICK_FETCH_BYTES;
 use crate::state::{ClusterState, Placement};
 use crosstap_protocol::ids::{NodeId, ShardId};
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{MICROSECOND, Micros, SECOND, SteadyTime};
 
 /// At most one shard in this many is being handed over, and so stands still.
 const MOVING_ONE_IN: usize = 8;
@@ -24,7 +24,7 @@ const FETCH_BYTES_PER_US: u64 = 10;
 
 /// How long a large shard waits for its target to hold the state. A target whose disk is passed over as slow always
 /// lacks the newest delta.
-const PATIENCE_US: u64 = 20 * SECOND;
+const PATIENCE_US: Micros = Micros::from_secs(20);
 
 #[derive(Default)]
 pub struct Moves {
@@ -102,14 +102,18 @@ impl Moves {
         for (lacking_bytes, shard, to) in waiting {
             let pace =
                 self.targets.entry(to).or_insert(Pace { since: now, fetched_bytes: 0, next_load: now });
-            let may_fetch =
-                pace.fetched_bytes + lacking_bytes <= (now - pace.since + SECOND) * FETCH_BYTES_PER_US;
+            let may_fetch = pace.fetched_bytes + lacking_bytes
+                <= (now - pace.since + SECOND).as_micros() * FETCH_BYTES_PER_US;
             let is_ready =
                 lacking_bytes <= QUICK_FETCH_BYTES || now >= self.planned[&shard].planned_at + PATIENCE_US;
-            if room > 0 && is_ready && may_fetch && pace.next_load < now + LOAD_BYTES / LOAD_BYTES_PER_US {
+            if room > 0
+                && is_ready
+                && may_fetch
+                && pace.next_load < now + LOAD_BYTES / LOAD_BYTES_PER_US * MICROSECOND
+            {
                 pace.fetched_bytes += lacking_bytes;
-                pace.next_load =
-                    pace.next_load.max(now) + cluster.shard(shard).state_bytes() / LOAD_BYTES_PER_US;
+                pace.next_load = pace.next_load.max(now)
+                    + cluster.shard(shard).state_bytes() / LOAD_BYTES_PER_US * MICROSECOND;
                 (plan[shard.index()].moving_to, room) = (Some(to), room - 1);
             }
         }

@@ -3,16 +3,16 @@
 use super::placement::Health;
 use crosstap_protocol::messages::Report;
 use crosstap_timing::{
-    COOL_DOWN_US, CUT_OFF_US, PROBATION_US, SECOND, STALL_US, STALLED_PROBATION_US, SteadyTime,
+    COOL_DOWN_US, CUT_OFF_US, Micros, PROBATION_US, STALL_US, STALLED_PROBATION_US, SteadyTime,
 };
 
 /// A node keeps its shards through a restart only if it had run for this long since the one before.
-const STAYS_UP_US: u64 = 10 * SECOND;
+const STAYS_UP_US: Micros = Micros::from_secs(10);
 /// A node that fails only while it has shards looks well without them. So each time that it loses them again within
 /// `RELAPSE_US`, its probation is this many times as long, up to a limit.
 const PROBATION_FACTOR: u64 = 4;
-const MAX_PROBATION_US: u64 = STALLED_PROBATION_US;
-const RELAPSE_US: u64 = 600 * SECOND;
+const MAX_PROBATION_US: Micros = STALLED_PROBATION_US;
+const RELAPSE_US: Micros = Micros::from_secs(600);
 
 #[derive(Default)]
 pub struct NodeMonitor {
@@ -33,7 +33,7 @@ pub struct NodeMonitor {
     out_of_date_since: Option<SteadyTime>,
     stable_from: SteadyTime,
     /// When its present process last lost its shards, and the probation that this has earned it.
-    last_failure: Option<(SteadyTime, u64)>,
+    last_failure: Option<(SteadyTime, Micros)>,
     /// When its present process first reported, unless that is the first that this node has heard.
     restarted_at: Option<SteadyTime>,
     /// Whether that was soon after the restart before.
@@ -43,19 +43,19 @@ pub struct NodeMonitor {
 /// The greatest age that has lately been reported.
 #[derive(Default)]
 struct Longest {
-    age_us: u64,
+    age_us: Micros,
     at: SteadyTime,
 }
 
 impl Longest {
-    fn note(&mut self, age_us: u64, now: SteadyTime) {
+    fn note(&mut self, age_us: Micros, now: SteadyTime) {
         if age_us >= self.age_us(now) {
             *self = Longest { age_us, at: now };
         }
     }
 
-    fn age_us(&self, now: SteadyTime) -> u64 {
-        if now < self.at + COOL_DOWN_US { self.age_us } else { 0 }
+    fn age_us(&self, now: SteadyTime) -> Micros {
+        if now < self.at + COOL_DOWN_US { self.age_us } else { Micros::ZERO }
     }
 }
 
@@ -96,7 +96,7 @@ impl NodeMonitor {
             return;
         }
         self.last_epoch = report.epoch.unwrap_or(self.last_epoch);
-        let age_us = led_since.map_or(0, |since| report.commit_age_us.min(now - since));
+        let age_us = led_since.map_or(Micros::ZERO, |since| report.commit_age_us.min(now - since));
         self.longest_commit.note(age_us, now);
         self.longest_store.note(report.unstored_us, now);
         if self.last_report.as_ref().is_some_and(|last| last.report.process != report.process) {
@@ -123,17 +123,17 @@ impl NodeMonitor {
 
     /// How long its commits have lately taken. The one in flight alone would say too little: it may have just begun, and
     /// a node that waits for slices on a full link has none.
-    pub fn longest_commit_us(&self, now: SteadyTime) -> u64 {
-        let in_flight_us = self.last_report.as_ref().map_or(0, |last| last.report.commit_age_us);
+    pub fn longest_commit_us(&self, now: SteadyTime) -> Micros {
+        let in_flight_us = self.last_report.as_ref().map_or(Micros::ZERO, |last| last.report.commit_age_us);
         in_flight_us.max(self.longest_commit.age_us(now))
     }
 
     /// How long its commits have lately taken to get their copies.
-    pub fn longest_store_us(&self, now: SteadyTime) -> u64 {
+    pub fn longest_store_us(&self, now: SteadyTime) -> Micros {
         self.longest_store.age_us(now)
     }
 
-    pub fn fresh_report(&self, now: SteadyTime, timeout_us: u64) -> Option<&Report> {
+    pub fn fresh_report(&self, now: SteadyTime, timeout_us: Micros) -> Option<&Report> {
         self.last_report
             .as_ref()
             .filter(|last_report| now - last_report.at < timeout_us)
@@ -152,7 +152,7 @@ impl NodeMonitor {
         self.stable_from = self.stable_from.max(now + probation_us);
     }
 
-    fn earned_probation_us(&self, now: SteadyTime) -> Option<u64> {
+    fn earned_probation_us(&self, now: SteadyTime) -> Option<Micros> {
         self.last_failure.filter(|&(at, _)| now < at + RELAPSE_US).map(|(_, probation_us)| probation_us)
     }
 
@@ -161,7 +161,7 @@ impl NodeMonitor {
     }
 
     pub fn diagnose(&mut self, symptoms: Symptoms, now: SteadyTime) -> Diagnosis {
-        let lasted = |since: &mut Option<SteadyTime>, holds: bool, limit_us: u64| {
+        let lasted = |since: &mut Option<SteadyTime>, holds: bool, limit_us: Micros| {
             *since = holds.then(|| since.unwrap_or(now));
             since.is_some_and(|since| now >= since + limit_us)
         };
@@ -187,7 +187,7 @@ impl NodeMonitor {
         };
         if health < Health::Healthy {
             let least_us = if stalled { STALLED_PROBATION_US } else { PROBATION_US };
-            let probation_us = least_us.max(self.earned_probation_us(now).unwrap_or(0));
+            let probation_us = least_us.max(self.earned_probation_us(now).unwrap_or(Micros::ZERO));
             self.stable_from = self.stable_from.max(now + probation_us);
         }
         Diagnosis { health, failing: stays_cut_off || stalled, crashing }
@@ -197,12 +197,13 @@ impl NodeMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crosstap_timing::SECOND;
 
     /// Takes reports as (second, process, epoch), and gives whose counts in the end, and whether the node is crashing.
     fn after(reports: &[(u64, u64, Option<u64>)]) -> (u64, bool) {
         let (mut monitor, mut now) = (NodeMonitor::default(), SteadyTime::ZERO);
         for &(second, process, epoch) in reports {
-            now = SteadyTime::from_micros(second * SECOND);
+            now = SteadyTime::from_secs(second);
             monitor.handle_report(Report { process, epoch, ..Report::default() }, None, now);
         }
         let symptoms =
@@ -219,7 +220,7 @@ mod tests {
 
     /// The node is fenced at `second`, and `process` is well a second later. Gives its probation in seconds.
     fn probation_s(monitor: &mut NodeMonitor, second: u64, process: u64) -> u64 {
-        let at = |after_s| SteadyTime::from_micros((second + after_s) * SECOND);
+        let at = |after_s| SteadyTime::from_secs(second + after_s);
         let symptoms =
             |gone| Symptoms { gone, booted: true, cut_off: false, out_of_date: false, slow: false };
         monitor.follow(second, true, at(0));
@@ -247,7 +248,7 @@ mod tests {
 
     #[test]
     fn a_commit_that_waited_for_the_last_leader_excuses_no_slow_one_once_it_is_over() {
-        let (mut monitor, at) = (NodeMonitor::default(), |second| SteadyTime::from_micros(second * SECOND));
+        let (mut monitor, at) = (NodeMonitor::default(), SteadyTime::from_secs);
         let mut longest_s = |second, age_s, led_since: Option<u64>| {
             let report = Report { commit_age_us: age_s * SECOND, ..Report::default() };
             monitor.handle_report(report, led_since.map(at), at(second));

@@ -146,7 +146,7 @@ mod tests {
     use super::*;
     use crate::state::{Delta, ObjectRef};
     use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
-    use crosstap_timing::SECOND;
+    use crosstap_timing::CaptureTime;
 
     /// 24 shards on one node for each letter, which is its site. They were placed while the nodes had `health`.
     fn placed(sites: &str, health: &[Health]) -> ClusterState {
@@ -235,7 +235,7 @@ mod tests {
     #[test]
     fn the_copies_of_running_shards_are_even_again_after_a_failover_during_a_pause() {
         let mut cluster = placed("abc", &[Healthy; 3]);
-        (cluster.taps, cluster.pause.shards) = (ClusterState::sample(&[0]).taps, 12);
+        (cluster.taps, cluster.pause.shards) = (ClusterState::sample(&[CaptureTime::ZERO]).taps, 12);
         settle(&mut cluster, &[Gone, Stable, Stable]);
         settle(&mut cluster, &[Stable; 3]);
         let copies = |node| cluster.shards[..12].iter().filter(|s| s.standby == Some(NodeId(node))).count();
@@ -252,7 +252,7 @@ mod tests {
                 checksum: 0,
                 holders: shard.owner.into_iter().chain(shard.standby).collect(),
             };
-            shard.chain.push(Delta { object, position_us: 0, open_connections: 0 });
+            shard.chain.push(Delta { object, position_us: CaptureTime::ZERO, open_connections: 0 });
             shard.chain.drain(..shard.chain.len().saturating_sub(3));
         }
     }
@@ -263,7 +263,7 @@ mod tests {
         (0..3).for_each(|_| commit_deltas(&mut cluster));
         let mut hand_overs = Vec::new();
         for second in 0..200 {
-            let now = SteadyTime::from_micros(second * SECOND);
+            let now = SteadyTime::from_secs(second);
             let changes = plan(&cluster, &[Stable; 4], &mut moves, now);
             for change in changes.iter().filter(|change| change.moving_to.is_some()) {
                 let chain = cluster.shard(change.shard).chain.iter();
@@ -296,7 +296,7 @@ mod tests {
         commit_deltas(&mut cluster);
         cluster.shards.iter_mut().for_each(|shard| Arc::make_mut(shard).chain[0].object.len = 20_000_000);
         let first_hand_over = (0..).find(|second| {
-            let changes = plan(&cluster, &[Stable; 4], &mut moves, SteadyTime::from_micros(second * SECOND));
+            let changes = plan(&cluster, &[Stable; 4], &mut moves, SteadyTime::from_secs(*second));
             apply(&mut cluster, &changes);
             changes.iter().any(|change| change.moving_to.is_some())
         });

@@ -11,7 +11,7 @@ use crate::state::ClusterState;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Report;
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
 /// A node that loads and commits its shards at least this fast is busy, not stalled.
 const SLOWEST_BYTES_PER_US: u64 = 50;
@@ -23,11 +23,11 @@ pub struct Progress {
 
 #[derive(Clone, Copy)]
 struct Standstill {
-    position_us: u64,
+    position_us: CaptureTime,
     /// When most nodes had passed it, and so had the next packets.
     since: SteadyTime,
     /// How far they had come then.
-    typical_us: u64,
+    typical_us: CaptureTime,
 }
 
 impl Progress {
@@ -38,18 +38,18 @@ impl Progress {
         cluster: &'a ClusterState,
         report_of: impl Fn(NodeId) -> Option<&'a Report>,
         excuses: &BTreeSet<TapId>,
-        limit_us: u64,
+        limit_us: Micros,
         now: SteadyTime,
     ) -> Vec<NodeId> {
         let mut lowest_us = vec![None; cluster.members.len()];
         for (_, shard) in cluster.shards() {
             if let Some(lowest_us) = shard.owner.map(|owner| &mut lowest_us[owner.index()]) {
-                *lowest_us = Some(shard.position_us.min(lowest_us.unwrap_or(u64::MAX)));
+                *lowest_us = Some(shard.position_us.min(lowest_us.unwrap_or(CaptureTime::MAX)));
             }
         }
-        let typical_us = crate::median(lowest_us.iter().flatten().copied()).unwrap_or(0);
+        let typical_us = crate::median(lowest_us.iter().flatten().copied()).unwrap_or(CaptureTime::ZERO);
         let shards_of = |node| cluster.shards().filter(move |(_, shard)| shard.owner == Some(node));
-        let standstill = |(node, lowest_us): (NodeId, Option<u64>)| {
+        let standstill = |(node, lowest_us): (NodeId, Option<CaptureTime>)| {
             let position_us = lowest_us.filter(|&us| us < typical_us)?;
             let earlier = self.trailing.get(&node).filter(|earlier| earlier.position_us == position_us);
             let standstill = earlier.copied().unwrap_or(Standstill { position_us, since: now, typical_us });
@@ -67,8 +67,8 @@ impl Progress {
         self.trailing = NodeId::all().zip(lowest_us).filter_map(standstill).collect();
         let is_stuck = |&(&node, standstill): &(&NodeId, &Standstill)| {
             let bytes = || shards_of(node).map(|(_, shard)| shard.state_bytes()).sum::<u64>();
-            typical_us.saturating_sub(standstill.typical_us) > limit_us / 2
-                && now - standstill.since > limit_us + bytes() / SLOWEST_BYTES_PER_US
+            typical_us.saturating_since(standstill.typical_us) > limit_us / 2
+                && now - standstill.since > limit_us + bytes() / SLOWEST_BYTES_PER_US * MICROSECOND
         };
         self.trailing.iter().filter(is_stuck).map(|(&node, _)| node).collect()
     }
@@ -79,9 +79,9 @@ fn waits_for_others(
     cluster: &ClusterState,
     report: &Report,
     excuses: &BTreeSet<TapId>,
-    position_us: u64,
+    position_us: CaptureTime,
 ) -> bool {
-    let silent = report.lags.iter().filter(|lag| lag.silent_us > 0 && excuses.contains(&lag.tap));
+    let silent = report.lags.iter().filter(|lag| lag.silent_us > Micros::ZERO && excuses.contains(&lag.tap));
     let mut taps = silent.filter_map(|lag| cluster.taps.get(usize::from(lag.tap)));
     report.awaits_sink || taps.any(|tap| !tap.is_over(position_us) && tap.given_up_us <= position_us)
 }

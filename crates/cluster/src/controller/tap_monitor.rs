@@ -11,14 +11,14 @@ use crosstap_packet::TapId;
 use crate::state::{ClusterState, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
-use crosstap_timing::{RECONNECT_US, SECOND, SILENT_US, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, RECONNECT_US, SILENT_US, SteadyTime};
 
 /// A full link loses packets, and TCP waits twice as long after each loss in a row: 3.6 s for four. Fencing such a node
 /// would only fill the others' links. So while links stutter, a silence must last this much longer to count.
-const STUTTER_US: u64 = 2 * SECOND;
+const STUTTER_US: Micros = Micros::from_secs(2);
 /// In a stutter, an owner misses a tap and then hears it again. Links count as stuttering while there have been two
 /// within this time. One alone says nothing of the next, and a full link has dozens.
-const STUTTER_MEMORY_US: u64 = 60 * SECOND;
+const STUTTER_MEMORY_US: Micros = Micros::from_secs(60);
 
 #[derive(Default)]
 pub struct TapMonitor {
@@ -61,7 +61,7 @@ impl TapMonitor {
         &mut self,
         cluster: &ClusterState,
         reports: &[(NodeId, &Report)],
-        failure_timeout_us: u64,
+        failure_timeout_us: Micros,
         now: SteadyTime,
     ) -> TapFindings {
         // A node that comes back from a partition has missed every tap on the other side, so only reports of
@@ -75,16 +75,16 @@ impl TapMonitor {
         }
 
         let is_heard = |(tap, node): &(TapId, NodeId)| {
-            let is_silent = |lag: &LagReport| lag.tap == *tap && lag.silent_us > 0;
+            let is_silent = |lag: &LagReport| lag.tap == *tap && lag.silent_us > Micros::ZERO;
             reports.get(node).is_some_and(|report| !report.lags.iter().any(is_silent))
         };
         if std::mem::take(&mut self.missed).iter().any(is_heard) {
             self.note_stutter(now);
         }
         let owns_shards = |node: &NodeId| reports[node].shards > 0;
-        let mut silences_us: BTreeMap<NodeId, Vec<u64>> = BTreeMap::new();
+        let mut silences_us: BTreeMap<NodeId, Vec<Micros>> = BTreeMap::new();
         for (&tap, lags) in &by_tap {
-            let silent = lags.iter().filter(|(_, lag)| lag.silent_us > 0);
+            let silent = lags.iter().filter(|(_, lag)| lag.silent_us > Micros::ZERO);
             if is_most(silent.clone().count()) {
                 self.silent_at.insert(tap, now);
             } else if self.silent_at.get(&tap).is_none_or(|&silent_at| now >= silent_at + RECONNECT_US) {
@@ -100,7 +100,7 @@ impl TapMonitor {
         let mut excuses: BTreeSet<_> =
             by_tap.keys().filter(|tap| most_miss_taps || is_away(*tap)).copied().collect();
 
-        let limit_us = failure_timeout_us + if now < self.stutters_until { STUTTER_US } else { 0 };
+        let limit_us = failure_timeout_us + if now < self.stutters_until { STUTTER_US } else { Micros::ZERO };
         let running = cluster.taps.iter().filter(|tap| tap.until_us.is_none()).count();
         silences_us.retain(|_, silences_us| {
             let over = |limit_us| silences_us.iter().filter(|&&silent_us| silent_us > limit_us).count();
@@ -116,9 +116,9 @@ impl TapMonitor {
         let has_owners = reports.keys().any(owns_shards);
         for lags in by_tap.values().filter(|_| has_owners) {
             let (owners, others): (Vec<_>, Vec<_>) = lags.iter().partition(|(node, _)| owns_shards(node));
-            if owners.iter().all(|(_, lag)| lag.give_up_us == 0) {
-                let limit_us =
-                    failure_timeout_us + owners.iter().map(|(_, lag)| lag.silent_us).max().unwrap_or(0);
+            if owners.iter().all(|(_, lag)| lag.give_up_us == CaptureTime::ZERO) {
+                let limit_us = failure_timeout_us
+                    + owners.iter().map(|(_, lag)| lag.silent_us).max().unwrap_or(Micros::ZERO);
                 cut_off
                     .extend(others.iter().filter(|(_, lag)| lag.silent_us > limit_us).map(|(node, _)| node));
             }
@@ -134,11 +134,16 @@ impl TapMonitor {
                 return None;
             }
             // An agent that any node still hears has only lost some links.
-            let is_unheard = lags.iter().filter(|(_, lag)| lag.silent_us > 0).count() == reports.len();
-            let votes = lags.iter().filter(|(_, lag)| lag.give_up_us > 0 && (is_unheard || !lag.hung_up));
+            let is_unheard =
+                lags.iter().filter(|(_, lag)| lag.silent_us > Micros::ZERO).count() == reports.len();
+            let votes = lags
+                .iter()
+                .filter(|(_, lag)| lag.give_up_us > CaptureTime::ZERO && (is_unheard || !lag.hung_up));
             // A dying process resets the links on which it has a message unread. One that it closed vouches for those.
             let is_vouched = votes.clone().any(|(_, lag)| lag.hung_up);
-            let seconds = lags.iter().filter(|(_, lag)| is_vouched && lag.hung_up && lag.give_up_us == 0);
+            let seconds = lags
+                .iter()
+                .filter(|(_, lag)| is_vouched && lag.hung_up && lag.give_up_us == CaptureTime::ZERO);
             let backers = votes.clone().chain(seconds);
             let has_owners_vote = backers.clone().any(|(node, _)| owns_shards(node));
             let has_votes = (is_most(backers.count()) && (has_owners_vote || !has_owners))
@@ -154,9 +159,11 @@ impl TapMonitor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crosstap_timing::SECOND;
 
-    const SILENT: LagReport = LagReport { tap: 0, silent_us: 20 * SECOND, hung_up: false, give_up_us: 0 };
-    const OVERDUE: LagReport = LagReport { give_up_us: 50 * SECOND, ..SILENT };
+    const SILENT: LagReport =
+        LagReport { tap: 0, silent_us: Micros::from_secs(20), hung_up: false, give_up_us: CaptureTime::ZERO };
+    const OVERDUE: LagReport = LagReport { give_up_us: CaptureTime::from_secs(50), ..SILENT };
     const HUNG_UP: LagReport = LagReport { hung_up: true, ..OVERDUE };
 
     /// Whether the tap is given up on, and who is cut off. Three nodes report, each with its epoch; 0 is current.
@@ -174,7 +181,7 @@ mod tests {
         said: [(u64, Option<LagReport>); 3],
         shards: [usize; 3],
     ) -> (bool, Vec<u16>) {
-        let mut cluster = ClusterState::sample(&[SECOND; 2]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1); 2]);
         cluster.members.push(cluster.members[0].clone());
         let reports = [0, 1, 2].map(|node| Report {
             epoch: Some(said[node].0),
@@ -184,7 +191,7 @@ mod tests {
         });
         let reports: Vec<_> = NodeId::all().zip(&reports).collect();
         let TapFindings { give_ups, cut_off, .. } =
-            tap_monitor.review(&cluster, &reports, SECOND, SteadyTime::from_micros(second * SECOND));
+            tap_monitor.review(&cluster, &reports, SECOND, SteadyTime::from_secs(second));
         (!give_ups.is_empty(), cut_off.into_iter().map(|node| node.0).collect())
     }
 
@@ -286,7 +293,7 @@ mod tests {
     #[test]
     fn stuttering_links_do_not_excuse_a_node_that_misses_most_taps() {
         for (taps, missed, is_cut_off) in [(1, 1, false), (2, 2, true), (14, 7, false), (14, 8, true)] {
-            let mut cluster = ClusterState::sample(&[SECOND; 2]);
+            let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1); 2]);
             cluster.members.push(cluster.members[0].clone());
             cluster.taps = vec![cluster.taps[0].clone(); taps].into();
             let reports = [missed, 0, 0].map(|missed| Report {
@@ -296,7 +303,7 @@ mod tests {
                 ..Report::default()
             });
             let reports: Vec<_> = NodeId::all().zip(&reports).collect();
-            let now = SteadyTime::from_micros(20 * SECOND);
+            let now = SteadyTime::from_secs(20);
             let findings = after_stutters([11, 13], 1).review(&cluster, &reports, SECOND, now);
             assert_eq!(findings.cut_off.contains(&NodeId(0)), is_cut_off, "{missed} of {taps}");
         }

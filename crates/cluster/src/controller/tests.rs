@@ -3,7 +3,7 @@ use std::sync::Arc;
 use super::*;
 use crate::copies::rule::tests::cluster;
 use crosstap_protocol::messages::{LagReport, LongStep};
-use crosstap_timing::DEFAULT_FAILURE_TIMEOUT_US;
+use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT_US, MICROSECOND, MILLISECOND};
 
 /// What a leader does in 30 s, in a cluster of five nodes with a shard each. Nothing that it asks for takes effect.
 #[derive(Default)]
@@ -27,15 +27,15 @@ fn tuning() -> Tuning {
 }
 
 /// `beat` may change the cluster state and a node's report, and says whether that arrives. Raft has `voters` voters.
-fn play(voters: usize, beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> Outcome {
+fn play(voters: usize, beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Report) -> bool) -> Outcome {
     let mut cluster = cluster("abcde");
-    cluster.taps = ClusterState::sample(&[0]).taps;
+    cluster.taps = ClusterState::sample(&[CaptureTime::ZERO]).taps;
     let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
     (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
     let (mut controller, mut outcome) = (Controller::new(NodeId(0), &tuning()), Outcome::default());
     controller.voters = NodeId::all().take(voters).collect();
     for now_us in (1..120).map(|beat| beat * HEARTBEAT_US) {
-        let now = SteadyTime::from_micros(now_us);
+        let now = SteadyTime::ZERO + now_us;
         for node in NodeId::all().take(5) {
             let mut report = Report { epoch: Some(0), shards: 1, ..Report::default() };
             if beat(now_us, node, &mut cluster, &mut report) {
@@ -52,11 +52,11 @@ fn play(voters: usize, beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report
     outcome
 }
 
-fn fenced_if(beat: impl Fn(u64, NodeId, &mut ClusterState, &mut Report) -> bool) -> BTreeSet<u16> {
+fn fenced_if(beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Report) -> bool) -> BTreeSet<u16> {
     play(5, beat).fenced.into_keys().collect()
 }
 
-fn commit(cluster: &mut ClusterState, node: NodeId, position_us: u64) {
+fn commit(cluster: &mut ClusterState, node: NodeId, position_us: CaptureTime) {
     Arc::make_mut(&mut cluster.shards[node.index()]).position_us = position_us;
 }
 
@@ -65,7 +65,7 @@ fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
     // Each node's commits follow each other, and take so many seconds.
     let fenced = |commits_s: [u64; 5]| {
         fenced_if(|now_us, node, _, report| {
-            report.commit_age_us = 1 + now_us % (commits_s[node.index()] * SECOND);
+            report.commit_age_us = MICROSECOND + now_us % (commits_s[node.index()] * SECOND);
             true
         })
     };
@@ -81,7 +81,7 @@ fn a_node_is_not_fenced_while_a_large_batch_holds_its_commit_up() {
             if node.0 == 4 {
                 (report.commit_age_us, report.is_working) = (now_us, now_us < works_s * SECOND);
             } else {
-                commit(cluster, node, now_us);
+                commit(cluster, node, CaptureTime::ZERO + now_us);
             }
             true
         });
@@ -92,13 +92,21 @@ fn a_node_is_not_fenced_while_a_large_batch_holds_its_commit_up() {
 #[test]
 fn a_shard_is_stopped_once_one_batch_has_hung_two_nodes() {
     let reason = |hangs: &[(u16, u64)]| {
-        let (mut cluster, mut controller) =
-            (ClusterState::sample(&[0, 0]), Controller::new(NodeId(0), &tuning()));
+        let (mut cluster, mut controller) = (
+            ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]),
+            Controller::new(NodeId(0), &tuning()),
+        );
         controller.voters = vec![NodeId(0)];
-        for (second, &(node, start_us)) in (0..).zip(hangs.iter().chain(&[(0, 0); 2])) {
-            let (now, key) = (SteadyTime::from_micros(second * SECOND), "a and b".into());
-            let long_step =
-                LongStep { shard: ShardId(1), start_us, packets: 9, key, taken_us: 0, hangs: node > 0 };
+        for (second, &(node, start_s)) in (0..).zip(hangs.iter().chain(&[(0, 0); 2])) {
+            let (now, key) = (SteadyTime::from_secs(second), "a and b".into());
+            let long_step = LongStep {
+                shard: ShardId(1),
+                start_us: CaptureTime::from_secs(start_s),
+                packets: 9,
+                key,
+                taken_us: Micros::ZERO,
+                hangs: node > 0,
+            };
             controller.handle_report(
                 NodeId(node),
                 Report { long_step: Some(long_step.into()), ..Report::default() },
@@ -115,7 +123,7 @@ fn a_shard_is_stopped_once_one_batch_has_hung_two_nodes() {
         cluster.stopped.get(&ShardId(1)).map(|stop| stop.reason.clone())
     };
     assert_eq!(reason(&[(1, 0), (1, 0), (1, 0)]), None);
-    assert_eq!(reason(&[(1, 0), (2, 2 * SECOND)]), None);
+    assert_eq!(reason(&[(1, 0), (2, 2)]), None);
     let expected = "two nodes hung on a batch of 9 packets, the most between a and b";
     assert_eq!(reason(&[(1, 0), (2, 0), (2, 0), (1, 0)]).as_deref(), Some(expected));
 }
@@ -126,7 +134,7 @@ fn the_time_that_a_commit_waited_for_a_leader_gets_no_node_fenced() {
     for (reached_s, fenced) in [(4, [].into()), (30, [(4, 5)].into())] {
         let outcome = play(3, |now_us, node, _, report| {
             let waits = node.0 == 4 && now_us <= reached_s * SECOND;
-            report.commit_age_us = if waits { now_us + 4 * SECOND } else { 0 };
+            report.commit_age_us = if waits { now_us + 4 * SECOND } else { Micros::ZERO };
             true
         });
         assert_eq!(outcome.fenced, fenced);
@@ -136,7 +144,7 @@ fn the_time_that_a_commit_waited_for_a_leader_gets_no_node_fenced() {
 #[test]
 fn a_voter_that_does_not_lead_notes_a_nodes_failures_for_its_probation() {
     let (mut cluster, mut controller) = (cluster("abcde"), Controller::new(NodeId(0), &tuning()));
-    let at = |second| SteadyTime::from_micros(second * SECOND);
+    let at = SteadyTime::from_secs;
     controller.handle_report(NodeId(4), Report::default(), at(0));
     // Node 4 has the only shard, and loses it at 1 s and again at 3 s.
     for (second, owner) in (0..).zip([4, 0, 4, 0]) {
@@ -169,7 +177,7 @@ fn a_leader_on_a_narrow_link_goes_in_time_though_it_slows_the_others_commits() {
 fn a_new_leader_does_not_time_a_stalled_copy_afresh_and_spares_it_where_all_are_slow() {
     let fenced = |slow_from: u16| {
         let outcome = play(5, |now_us, node, _, report| {
-            report.unstored_us = if node.0 >= slow_from { now_us + STALL_US } else { 0 };
+            report.unstored_us = if node.0 >= slow_from { now_us + STALL_US } else { Micros::ZERO };
             report.commit_age_us = report.unstored_us;
             true
         });
@@ -182,8 +190,8 @@ fn a_new_leader_does_not_time_a_stalled_copy_afresh_and_spares_it_where_all_are_
 fn a_leader_whose_reports_falter_fences_no_node_before_a_voter_could_say_that_it_hears_it() {
     // The two other voters' reports stall a second after that node's, and have not yet been missed when that is.
     let outcome = play(3, |now_us, node, _, _| match node.0 {
-        1 | 2 => !(11 * SECOND + 1..12 * SECOND).contains(&now_us),
-        4 => !(10 * SECOND + 1..12 * SECOND).contains(&now_us),
+        1 | 2 => !(11 * SECOND + MICROSECOND..12 * SECOND).contains(&now_us),
+        4 => !(10 * SECOND + MICROSECOND..12 * SECOND).contains(&now_us),
         _ => true,
     });
     assert_eq!(outcome.fenced, [].into());
@@ -195,8 +203,8 @@ fn a_leader_whose_reports_falter_fences_no_node_before_a_voter_could_say_that_it
 fn no_node_is_fenced_for_meeting_first_what_all_disks_do() {
     // Every commit takes 7 s, but for those that the first four nodes make in the first 6 s.
     let fenced = fenced_if(|now_us, node, _, report| {
-        let slow_us = now_us.checked_sub(if node.0 < 4 { 6 * SECOND } else { 0 });
-        report.commit_age_us = 1 + slow_us.map_or(now_us % SECOND, |us| us % (7 * SECOND));
+        let slow_us = now_us.checked_sub(if node.0 < 4 { 6 * SECOND } else { Micros::ZERO });
+        report.commit_age_us = MICROSECOND + slow_us.map_or(now_us % SECOND, |us| us % (7 * SECOND));
         true
     });
     assert!(fenced.is_empty(), "a node is fenced that is no slower than the others");
@@ -216,7 +224,7 @@ fn a_node_that_has_just_booted_has_the_failure_timeout_for_its_first_report() {
 #[test]
 fn a_leader_that_stops_getting_reports_steps_down_and_fences_nobody() {
     // The voters' last reports come a little later than the others'.
-    let last_us = |node: NodeId| 10 * SECOND + if node.0 < 3 { HEARTBEAT_US } else { 0 };
+    let last_us = |node: NodeId| 10 * SECOND + if node.0 < 3 { HEARTBEAT_US } else { Micros::ZERO };
     let outcome = play(3, |now_us, node, _, _| node.0 == 0 || now_us <= last_us(node));
     assert_eq!((outcome.step_down, outcome.fenced), (Some((StepDown { heir: None }, 11)), [].into()));
 }
@@ -235,9 +243,9 @@ fn a_leader_steps_down_for_a_voter_that_still_hears_a_silent_node() {
     // The voter hears that node until then, and itself reports until then.
     let outcome = |hears_until_ms: u64, reports_until_ms: u64| {
         play(3, |now_us, node, _, report| {
-            let heard = if now_us <= hears_until_ms * 1000 { 5 } else { 4 };
+            let heard = if now_us <= hears_until_ms * MILLISECOND { 5 } else { 4 };
             report.hears = NodeId::all().take(if node.0 == 2 { heard } else { 0 }).collect();
-            now_us <= [30_000, 30_000, reports_until_ms, 30_000, 10_000][node.index()] * 1000
+            now_us <= [30_000, 30_000, reports_until_ms, 30_000, 10_000][node.index()] * MILLISECOND
         })
     };
     let cut = outcome(30_000, 30_000);
@@ -252,7 +260,8 @@ fn a_leader_steps_down_for_a_voter_that_still_hears_a_silent_node() {
 fn a_leader_whose_state_stays_behind_the_voters_steps_down() {
     for (behind_s, step_down) in [(1, None), (3, Some((StepDown { heir: None }, 2)))] {
         let outcome = play(3, |now_us, _, cluster, report| {
-            (report.state_version, cluster.version) = (now_us, now_us.saturating_sub(behind_s * SECOND));
+            (report.state_version, cluster.version) =
+                (now_us.as_micros(), now_us.saturating_sub(behind_s * SECOND).as_micros());
             true
         });
         assert_eq!(outcome.step_down, step_down);
@@ -286,7 +295,7 @@ fn a_node_whose_shard_stands_still_is_fenced_only_if_most_others_go_on_and_it_co
     let fenced = |standing: u16, others_until_s: u64, excuse: &dyn Fn(&mut Report)| {
         let outcome = play(5, |now_us, node, cluster, report| {
             let until_s = if node.0 < standing { 10 } else { others_until_s };
-            commit(cluster, node, (now_us / (2 * SECOND) * 2).min(until_s) * SECOND);
+            commit(cluster, node, CaptureTime::from_secs((now_us / (2 * SECOND) * 2).min(until_s)));
             (node.0 == 0).then(|| excuse(report));
             true
         });
@@ -307,7 +316,7 @@ fn a_node_is_held_to_its_own_commit_interval_and_not_to_the_leaders() {
         fenced_if(|now_us, node, cluster, report| {
             let (every_s, interval_s) = if node.0 == 4 { (20, interval_s) } else { (2, 2) };
             report.commit_interval_us = interval_s * SECOND;
-            commit(cluster, node, now_us - now_us % (every_s * SECOND));
+            commit(cluster, node, (CaptureTime::ZERO + now_us).floor(every_s * SECOND));
             true
         })
     };
@@ -320,8 +329,9 @@ fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_ta
     let fenced = |misses: fn(u16, u64) -> bool| {
         let outcome = play(5, |now_us, node, cluster, report| {
             let until_s = if node.0 == 0 { 10 } else { 30 };
-            commit(cluster, node, (now_us / (2 * SECOND) * 2).min(until_s) * SECOND);
-            let silent = LagReport { tap: 0, silent_us: SECOND, hung_up: false, give_up_us: 0 };
+            commit(cluster, node, CaptureTime::from_secs((now_us / (2 * SECOND) * 2).min(until_s)));
+            let silent =
+                LagReport { tap: 0, silent_us: SECOND, hung_up: false, give_up_us: CaptureTime::ZERO };
             report.lags.extend(misses(node.0, now_us / SECOND).then_some(silent));
             true
         });
@@ -340,7 +350,11 @@ fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_ta
 #[test]
 fn a_shard_that_was_lost_has_time_to_start_again() {
     let outcome = play(5, |now_us, node, cluster, report| {
-        commit(cluster, node, if node.0 == 0 && now_us < 23 * SECOND { 0 } else { now_us });
+        commit(
+            cluster,
+            node,
+            if node.0 == 0 && now_us < 23 * SECOND { CaptureTime::ZERO } else { CaptureTime::ZERO + now_us },
+        );
         report.undecodable_shards.extend((node.0 == 0 && now_us < 20 * SECOND).then_some(ShardId(0)));
         true
     });
@@ -358,7 +372,8 @@ fn a_takeover_excuses_only_the_symptoms_that_it_can_have_caused() {
             }
             (report.epoch, report.shards) =
                 (Some(cluster.member(node).epoch), cluster.shard_counts()[node.index()]);
-            report.commit_age_us = if node.0 == 3 && now_us >= stalled_s * SECOND { 6 * SECOND } else { 0 };
+            report.commit_age_us =
+                if node.0 == 3 && now_us >= stalled_s * SECOND { 6 * SECOND } else { Micros::ZERO };
             true
         });
         assert_eq!(outcome.fenced, [(3, fenced_s)].into());
@@ -371,8 +386,8 @@ fn a_leader_that_was_cut_off_does_not_take_that_for_stuttering_links_when_it_lea
     let outcome = play(3, |now_us, node, _, report| {
         let is_cut = (5 * SECOND..10 * SECOND).contains(&now_us);
         let silent_us = now_us.saturating_sub(if is_cut { 5 * SECOND } else { 20 * SECOND });
-        let lag = LagReport { tap: 0, silent_us, hung_up: false, give_up_us: 0 };
-        report.lags.extend((node.0 == 0 && silent_us > 0).then_some(lag));
+        let lag = LagReport { tap: 0, silent_us, hung_up: false, give_up_us: CaptureTime::ZERO };
+        report.lags.extend((node.0 == 0 && silent_us > Micros::ZERO).then_some(lag));
         report
             .lags
             .extend((node.0 == 3 && now_us == 15 * SECOND).then_some(LagReport { silent_us: SECOND, ..lag }));
@@ -388,13 +403,13 @@ fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
         let silent_us = match node.0 {
             3 if now_us <= 6 * SECOND => now_us.saturating_sub(5 * SECOND),
             4 => now_us.saturating_sub(20 * SECOND),
-            _ => 0,
+            _ => Micros::ZERO,
         };
-        report.lags.extend((silent_us > 0).then_some(LagReport {
+        report.lags.extend((silent_us > Micros::ZERO).then_some(LagReport {
             tap: 0,
             silent_us,
             hung_up: false,
-            give_up_us: 0,
+            give_up_us: CaptureTime::ZERO,
         }));
         true
     });
@@ -406,14 +421,14 @@ fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
 fn voters_get_shards(report: &Report, running: usize, are_admitted: bool) -> bool {
     let mut cluster = cluster("abcde");
     cluster.members[..3].iter_mut().for_each(|member| Arc::make_mut(member).admitted = are_admitted);
-    cluster.taps = ClusterState::sample(&[0]).taps;
+    cluster.taps = ClusterState::sample(&[CaptureTime::ZERO]).taps;
     let shard =
         |at: u16| crate::state::Shard { owner: Some(NodeId(3 + at % 2)), ..Default::default() }.into();
     (cluster.layout.shards, cluster.shards) = (6, (0..6).map(shard).collect());
     let mut controller = Controller::new(NodeId(0), &tuning());
     controller.voters = NodeId::all().take(3).collect();
     (1..40).any(|beat| {
-        let now = SteadyTime::from_micros(beat * HEARTBEAT_US);
+        let now = SteadyTime::ZERO + beat * HEARTBEAT_US;
         for node in NodeId::all().take(running) {
             let shards = if node.0 < 3 { 0 } else { 3 };
             controller.handle_report(node, Report { epoch: Some(0), shards, ..report.clone() }, now);
@@ -436,7 +451,8 @@ fn only_nodes_that_are_admitted_get_shards_however_few_owners_are_left() {
 
 #[test]
 fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
-    let lag = LagReport { tap: 0, silent_us: 60 * SECOND, hung_up: false, give_up_us: 60 * SECOND };
+    let lag =
+        LagReport { tap: 0, silent_us: 60 * SECOND, hung_up: false, give_up_us: CaptureTime::from_secs(60) };
     let report = Report { lags: vec![lag], ..Report::default() };
     assert!(!voters_get_shards(&report, 5, false), "nodes that have never heard the tap get shards");
     assert!(voters_get_shards(&report, 5, true), "one dead tap keeps a restarted node idle");

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crosstap_protocol::ids::{NodeId, ObjectId};
-use crosstap_timing::{HEARTBEAT_US, STORE_WAIT_US, SteadyTime};
+use crosstap_timing::{HEARTBEAT_US, MICROSECOND, STORE_WAIT_US, SteadyTime};
 
 /// What each byte adds to the time that this node's disk may take with a read before another is asked too.
 const READ_BYTES_PER_US: u64 = 20;
@@ -49,7 +49,9 @@ impl OwnReads {
 
     fn is_hung(&self, now: SteadyTime) -> bool {
         let oldest = self.pending.values().next();
-        oldest.is_some_and(|(_, len)| now >= self.oldest_since + STORE_WAIT_US + len / READ_BYTES_PER_US)
+        oldest.is_some_and(|(_, len)| {
+            now >= self.oldest_since + STORE_WAIT_US + len / READ_BYTES_PER_US * MICROSECOND
+        })
     }
 }
 
@@ -151,7 +153,7 @@ mod tests {
     use crate::copies::rule::tests::cluster;
     use crate::state::Delta;
     use crosstap_protocol::ids::{CommitId, Content, ShardId};
-    use crosstap_timing::SECOND;
+    use crosstap_timing::{CaptureTime, Micros, SECOND};
 
     /// Node 0 wants the first two of three deltas, which it and node 1 hold.
     fn fetching() -> (Fetcher, Context, [Object; 3]) {
@@ -162,7 +164,7 @@ mod tests {
         let mut cluster = cluster("ab");
         Arc::make_mut(&mut cluster.shards[0]).chain = (objects.iter())
             .map(|object| object.to_ref([0, 1].map(NodeId).into()))
-            .map(|object| Delta { object, position_us: 0, open_connections: 0 })
+            .map(|object| Delta { object, position_us: CaptureTime::ZERO, open_connections: 0 })
             .collect();
         let (mut fetcher, mut cx) = (Fetcher::default(), Context::for_test(NodeId(0), cluster));
         objects[..2].iter().for_each(|object| fetcher.want(&mut cx, object.id));
@@ -170,7 +172,7 @@ mod tests {
     }
 
     /// The requests since the last call, each with the node that it went to.
-    fn asked_after(us: u64, fetcher: &mut Fetcher, cx: &mut Context) -> (Vec<RequestId>, Vec<u16>) {
+    fn asked_after(us: Micros, fetcher: &mut Fetcher, cx: &mut Context) -> (Vec<RequestId>, Vec<u16>) {
         cx.now += us;
         fetcher.tick(cx);
         let request = |output| match output {
@@ -183,18 +185,18 @@ mod tests {
     #[test]
     fn while_its_own_disk_hangs_a_node_reads_from_the_other_holder() {
         let (ref mut fetcher, ref mut cx, objects) = fetching();
-        assert_eq!(asked_after(0, fetcher, cx).1, [0, 0]);
+        assert_eq!(asked_after(Micros::ZERO, fetcher, cx).1, [0, 0]);
         let (requests, nodes) = asked_after(SECOND, fetcher, cx);
         assert_eq!(nodes, [1, 1]);
         assert!(fetcher.handle_fetched(cx, requests[0], Some(objects[0].clone())).is_some());
         fetcher.want(cx, objects[2].id);
-        assert_eq!(asked_after(0, fetcher, cx).1, [1]);
+        assert_eq!(asked_after(Micros::ZERO, fetcher, cx).1, [1]);
     }
 
     #[test]
     fn a_slow_disk_with_the_only_copy_is_asked_once_and_still_believed() {
         let (ref mut fetcher, ref mut cx, objects) = fetching();
-        let (own, _) = asked_after(0, fetcher, cx);
+        let (own, _) = asked_after(Micros::ZERO, fetcher, cx);
         for _ in 0..5 {
             let (requests, nodes) = asked_after(SECOND, fetcher, cx);
             assert_eq!(nodes, [1, 1]);
@@ -208,8 +210,8 @@ mod tests {
     #[test]
     fn a_read_that_only_waits_its_turn_is_not_repeated_elsewhere() {
         let (ref mut fetcher, ref mut cx, objects) = fetching();
-        let (own, _) = asked_after(SECOND - 1, fetcher, cx);
+        let (own, _) = asked_after(SECOND - MICROSECOND, fetcher, cx);
         fetcher.handle_fetched(cx, own[0], Some(objects[0].clone()));
-        assert_eq!(asked_after(SECOND - 1, fetcher, cx).1, [0u16; 0]);
+        assert_eq!(asked_after(SECOND - MICROSECOND, fetcher, cx).1, [0u16; 0]);
     }
 }

@@ -15,15 +15,15 @@ use crate::state::{Command, ObjectRef};
 use crosstap_protocol::ids::{CommitId, CommitRange, Content, NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::Inventory;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{Micros, SECOND, SteadyTime};
 
-const SURVEY_US: u64 = SECOND;
+const SURVEY_US: Micros = SECOND;
 
 /// A holder that is down for less than this is expected back with its disk.
-const ABSENCE_US: u64 = 10 * SECOND;
+const ABSENCE_US: Micros = Micros::from_secs(10);
 
 /// If no lacking copy is made for this long, one more node tries each. The first may have a full disk.
-const STALL_US: u64 = 10 * SECOND;
+const STALL_US: Micros = Micros::from_secs(10);
 
 const REPAIRS_AT_ONCE: usize = 1024;
 
@@ -53,7 +53,7 @@ pub(crate) struct Copies {
 }
 
 /// A survey goes through every delta of every shard. With very many, it must leave the node time to answer.
-fn survey_interval_us(cx: &Context) -> u64 {
+fn survey_interval_us(cx: &Context) -> Micros {
     SURVEY_US * (1 + cx.cluster.shards.len() as u64 / 10_000)
 }
 
@@ -276,13 +276,13 @@ mod tests {
     use crate::copies::rule::tests::cluster;
     use crate::state::ClusterState;
     use crosstap_protocol::ids::ShardId;
+    use crosstap_timing::{CaptureTime, MICROSECOND};
 
-    fn repairer(sites: &str, holders: &[u16], down: &[u16], down_for_us: u64) -> Option<u16> {
+    fn repairer(sites: &str, holders: &[u16], down: &[u16], down_for_us: Micros) -> Option<u16> {
         let mut cluster = cluster(sites);
         down.iter()
             .for_each(|&node| std::sync::Arc::make_mut(&mut cluster.members[usize::from(node)]).up = false);
-        let cx =
-            Context { now: SteadyTime::from_micros(down_for_us), ..Context::for_test(NodeId(0), cluster) };
+        let cx = Context { now: SteadyTime::ZERO + down_for_us, ..Context::for_test(NodeId(0), cluster) };
         let id = ObjectId {
             commit: CommitId { node: NodeId(0), epoch: 1, sequence: 1 },
             content: Content::File(0),
@@ -300,14 +300,14 @@ mod tests {
 
     #[test]
     fn two_copies_in_one_site_get_a_third_in_another() {
-        assert_eq!(repairer("aaab", &[0, 1], &[], 0), Some(3));
-        assert_eq!(repairer("aaab", &[0, 3], &[], 0), None);
-        assert_eq!(repairer("aaab", &[0, 1], &[3], 0), None);
+        assert_eq!(repairer("aaab", &[0, 1], &[], Micros::ZERO), Some(3));
+        assert_eq!(repairer("aaab", &[0, 3], &[], Micros::ZERO), None);
+        assert_eq!(repairer("aaab", &[0, 1], &[3], Micros::ZERO), None);
     }
 
     #[test]
     fn a_holder_is_replaced_once_it_has_stayed_away() {
-        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US - 1), None);
+        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US - MICROSECOND), None);
         assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US), Some(3));
         assert_eq!(repairer("aab", &[0, 2], &[2], ABSENCE_US), Some(1));
     }
@@ -321,7 +321,7 @@ mod tests {
         std::sync::Arc::make_mut(&mut cluster.members[0]).last_commit = 1;
         std::sync::Arc::make_mut(&mut cluster.shards[0]).chain = vec![crate::state::Delta {
             object: object.to_ref([NodeId(0), NodeId(1)].into()),
-            position_us: SECOND,
+            position_us: CaptureTime::from_secs(1),
             open_connections: 0,
         }];
         (Context::for_test(NodeId(1), cluster), object)
@@ -502,7 +502,7 @@ mod tests {
                 let object = Object::new(ObjectId { commit, ..object.id }, object.bytes.clone());
                 crate::state::Delta {
                     object: object.to_ref([NodeId(0)].into_iter().collect()),
-                    position_us: SECOND,
+                    position_us: CaptureTime::from_secs(1),
                     open_connections: 0,
                 }
             };
@@ -516,7 +516,7 @@ mod tests {
                         .push(NodeId(4));
                 }
                 (cx.me, cx.cluster) = (NodeId(me), state.clone().into());
-                cx.now = SteadyTime::from_micros(second as u64 * SECOND);
+                cx.now = SteadyTime::from_secs(second as u64);
                 copies.repair(&mut cx, fetcher, 1000);
                 !cx.outputs.is_empty()
             })

@@ -10,7 +10,7 @@ use crate::object::Object;
 use crate::state::{FULL_CAPACITY, ObjectRef};
 use crosstap_protocol::ids::{Content, NodeId, ObjectId};
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{HEARTBEAT_US, SECOND, STORE_WAIT_US, SteadyTime};
+use crosstap_timing::{HEARTBEAT_US, MICROSECOND, Micros, STORE_WAIT_US, SteadyTime};
 
 /// What each byte of a store adds to the time that a disk may take before another is tried too.
 const STORE_BYTES_PER_US: u64 = 20;
@@ -27,7 +27,7 @@ const CROWD: usize = 3;
 const LARGE_FILE_BYTES: usize = 4 << 20;
 
 /// How long a disk that was slow or failed is the last choice.
-const SLOW_DISK_US: u64 = 20 * SECOND;
+const SLOW_DISK_US: Micros = Micros::from_secs(20);
 
 /// The nodes whose disks were lately slow or failed, each with the time until which it is the last choice.
 pub(crate) type SlowDisks = BTreeMap<NodeId, SteadyTime>;
@@ -42,7 +42,7 @@ pub(crate) struct Replication {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Finished {
-    took_us: u64,
+    took_us: Micros,
     bytes: u64,
 }
 
@@ -126,7 +126,8 @@ impl Replication {
         let usual = self.usual(cx);
         let is_pending = |attempt: &Attempt| {
             let factor = SLOW_FACTOR * (attempt.bytes / usual.bytes.max(1)).clamp(1, MOST_SIZE_FACTOR);
-            let wait_us = (STORE_WAIT_US + attempt.bytes / STORE_BYTES_PER_US).max(factor * usual.took_us);
+            let wait_us = (STORE_WAIT_US + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND)
+                .max(factor * usual.took_us);
             !attempt.failed && cx.now < attempt.since + wait_us && cx.cluster.member(attempt.node).up
         };
         let mut expected: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();
@@ -222,6 +223,7 @@ mod tests {
     use super::*;
     use crate::copies::rule::tests::cluster;
     use crosstap_protocol::ids::{CommitId, ShardId};
+    use crosstap_timing::SECOND;
 
     /// Node 0 stores one file.
     struct Case {
@@ -243,8 +245,8 @@ mod tests {
         }
 
         /// The file's holders, once it has enough.
-        fn poll(&mut self, elapsed_us: u64) -> Option<Vec<u16>> {
-            self.cx.now = SteadyTime::from_micros(elapsed_us);
+        fn poll(&mut self, elapsed_us: Micros) -> Option<Vec<u16>> {
+            self.cx.now = SteadyTime::ZERO + elapsed_us;
             let stored = self.replication.poll(&mut self.cx, &mut self.slow_disks);
             for output in self.cx.outputs.drain(..) {
                 let Output::Store { request, node, .. } = output else { panic!("it only stores") };
@@ -265,11 +267,11 @@ mod tests {
     #[test]
     fn a_commit_goes_to_the_own_disk_and_one_in_another_site() {
         let mut case = Case::new("aab", 1);
-        assert_eq!((case.poll(0), case.asked()), (None, vec![0, 2]));
+        assert_eq!((case.poll(Micros::ZERO), case.asked()), (None, vec![0, 2]));
         case.answer(2, true);
-        assert_eq!(case.poll(1), None);
+        assert_eq!(case.poll(MICROSECOND), None);
         case.answer(0, true);
-        assert_eq!(case.poll(2), Some(vec![0, 2]));
+        assert_eq!(case.poll(Micros::from_micros(2)), Some(vec![0, 2]));
     }
 
     #[test]
@@ -281,7 +283,7 @@ mod tests {
         };
         let lens = [LARGE_FILE_BYTES, 10, LARGE_FILE_BYTES, 10, LARGE_FILE_BYTES];
         case.replication = Replication::new(&case.cx, (0..).zip(lens).map(file).collect());
-        case.poll(0);
+        case.poll(Micros::ZERO);
         assert_eq!(case.asked(), [0, 2, 3, 4]);
     }
 
@@ -291,7 +293,7 @@ mod tests {
             let target = |me| {
                 let mut case = Case::new(sites, u64::from(me * me));
                 case.cx.me = NodeId(me);
-                case.poll(0);
+                case.poll(Micros::ZERO);
                 case.asked().into_iter().find(|&node| node != me)
             };
             assert_eq!(BTreeSet::from_iter((0..sites.len() as u16).filter_map(target)).len(), sites.len());
@@ -302,14 +304,19 @@ mod tests {
     fn when_the_first_two_disks_are_slow_no_two_of_one_site_finish_the_commit() {
         for sequence in 1..=21 {
             let mut case = Case::new("aaabbbcccdddeeefffggg", sequence);
-            case.poll(0);
-            case.poll(1_100_000);
+            case.poll(Micros::ZERO);
+            case.poll(Micros::from_millis(1_100));
             let asked = case.asked();
             assert_eq!(asked.len(), 4);
             for (answered, &node) in (1..).zip(&asked) {
                 case.answer(node, true);
                 let is_spread = asked[..answered].iter().any(|other| other / 3 != 0);
-                assert_eq!(case.poll(1_200_000).is_some(), is_spread, "{:?}", &asked[..answered]);
+                assert_eq!(
+                    case.poll(Micros::from_millis(1_200)).is_some(),
+                    is_spread,
+                    "{:?}",
+                    &asked[..answered]
+                );
             }
         }
     }
@@ -317,24 +324,24 @@ mod tests {
     #[test]
     fn the_only_disk_of_a_second_site_cannot_stop_commits() {
         let mut case = Case::new("aab", 1);
-        case.poll(0);
+        case.poll(Micros::ZERO);
         case.answer(0, true);
         case.answer(2, false);
-        assert_eq!((case.poll(1), case.asked()), (None, vec![1]));
+        assert_eq!((case.poll(MICROSECOND), case.asked()), (None, vec![1]));
         case.answer(1, true);
-        assert_eq!(case.poll(2), Some(vec![0, 1]));
+        assert_eq!(case.poll(Micros::from_micros(2)), Some(vec![0, 1]));
     }
 
     #[test]
     fn a_disk_that_was_slow_is_passed_over_by_later_commits_until_its_time_is_up() {
         let mut first = Case::new("abc", 1);
-        first.poll(0);
+        first.poll(Micros::ZERO);
         first.answer(0, true);
         let slow = first.asked()[0];
-        first.poll(1_100_000);
-        for (elapsed_us, is_asked) in [(21_000_000, false), (21_200_000, true)] {
+        first.poll(Micros::from_millis(1_100));
+        for (elapsed_ms, is_asked) in [(21_000, false), (21_200, true)] {
             let mut later = Case { slow_disks: first.slow_disks.clone(), ..Case::new("abc", 1) };
-            later.poll(elapsed_us);
+            later.poll(Micros::from_millis(elapsed_ms));
             assert_eq!((later.asked().len(), later.asked().contains(&slow)), (2, is_asked));
         }
     }
@@ -342,12 +349,12 @@ mod tests {
     #[test]
     fn a_commit_finishes_on_two_other_disks_when_the_own_one_fails() {
         let mut case = Case::new("abc", 1);
-        case.poll(0);
+        case.poll(Micros::ZERO);
         case.answer(0, false);
-        assert_eq!((case.poll(1), case.asked()), (None, vec![1, 2]));
+        assert_eq!((case.poll(MICROSECOND), case.asked()), (None, vec![1, 2]));
         case.answer(1, true);
         case.answer(2, true);
-        assert_eq!(case.poll(2), Some(vec![1, 2]));
+        assert_eq!(case.poll(Micros::from_micros(2)), Some(vec![1, 2]));
     }
 
     /// Node 0 stores a delta for each of four standbys.
@@ -365,11 +372,11 @@ mod tests {
     #[test]
     fn when_most_stores_are_slow_only_one_that_is_far_slower_is_repeated() {
         let mut case = four_standbys("abcde");
-        case.poll(0);
+        case.poll(Micros::ZERO);
         case.answer(0, true);
         assert_eq!((case.poll(2 * SECOND), case.cx.last_request), (None, 5));
         [1, 2, 3].into_iter().for_each(|node| case.answer(node, true));
-        assert_eq!((case.poll(6 * SECOND - 1), case.cx.last_request), (None, 5));
+        assert_eq!((case.poll(6 * SECOND - MICROSECOND), case.cx.last_request), (None, 5));
         assert_eq!((case.poll(6 * SECOND), case.cx.last_request), (None, 6));
     }
 
@@ -382,20 +389,20 @@ mod tests {
         let contents = [Content::Delta(ShardId(0)), Content::Delta(ShardId(1)), Content::File(0)];
         let objects = contents.map(|content| Object::new(ObjectId { commit, content }, vec![0; 10].into()));
         case.replication = Replication::new(&case.cx, objects.into());
-        case.poll(0);
+        case.poll(Micros::ZERO);
         let own = case.replication.attempts.iter().filter(|(_, attempt)| attempt.node == NodeId(0));
         let own: Vec<_> = own.map(|(&request, _)| request).collect();
         own.into_iter().for_each(|request| case.replication.handle_stored(&case.cx, request, true));
         assert_eq!((case.poll(2 * SECOND), case.cx.last_request), (None, 5));
         case.answer(1, true);
-        assert_eq!((case.poll(6 * SECOND - 1), case.cx.last_request), (None, 5));
+        assert_eq!((case.poll(6 * SECOND - MICROSECOND), case.cx.last_request), (None, 5));
         assert!(case.poll(6 * SECOND).is_none() && case.cx.last_request > 5);
     }
 
     #[test]
     fn the_own_disk_does_not_count_among_the_quick_ones() {
         let mut case = four_standbys("abcde");
-        case.poll(0);
+        case.poll(Micros::ZERO);
         [0, 1].into_iter().for_each(|node| case.answer(node, true));
         case.poll(SECOND / 2);
         case.answer(2, true);
@@ -406,26 +413,26 @@ mod tests {
     #[test]
     fn when_most_disks_have_been_slow_each_standby_still_gets_its_own_copies() {
         let mut case = four_standbys("abcde");
-        case.slow_disks = (1..=3).map(|node| (NodeId(node), SteadyTime::from_micros(SECOND))).collect();
-        case.poll(0);
+        case.slow_disks = (1..=3).map(|node| (NodeId(node), SteadyTime::from_secs(1))).collect();
+        case.poll(Micros::ZERO);
         assert_eq!(case.asked(), [0, 1, 2, 3, 4]);
     }
 
     #[test]
     fn a_standby_in_the_own_site_gets_its_copy_in_place_of_the_own_disk() {
         let mut case = four_standbys("aabcd");
-        case.poll(0);
+        case.poll(Micros::ZERO);
         case.asked().into_iter().for_each(|node| case.answer(node, true));
-        let holders = case.poll(1).unwrap();
+        let holders = case.poll(MICROSECOND).unwrap();
         assert!(matches!(holders[..], [1, 2..=4] | [2..=4, 1]), "{holders:?}");
     }
 
     #[test]
     fn a_failed_disk_is_asked_again_if_there_is_no_other() {
         let mut case = Case::new("a", 1);
-        case.poll(0);
+        case.poll(Micros::ZERO);
         case.answer(0, false);
-        assert_eq!((case.poll(HEARTBEAT_US - 1), case.asked()), (None, vec![]));
+        assert_eq!((case.poll(HEARTBEAT_US - MICROSECOND), case.asked()), (None, vec![]));
         assert_eq!((case.poll(HEARTBEAT_US), case.asked()), (None, vec![0]));
     }
 }

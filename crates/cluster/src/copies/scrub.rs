@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use crate::node::{Context, Output, PackId};
 use crosstap_protocol::ids::ObjectKey;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{MICROSECOND, Micros, SECOND, SteadyTime};
 
 /// Each second, one object in this many is read, but no more than `BYTES_PER_US` allows.
 const ONE_IN: usize = 4;
 const BYTES_PER_US: u64 = 8;
 
 /// A disk that has not returned a sample after this long cannot be counted on.
-const HUNG_US: u64 = 10 * SECOND;
+const HUNG_US: Micros = Micros::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -53,13 +53,13 @@ impl Scrubber {
         } else {
             all.truncate(all.len().div_ceil(ONE_IN));
             all.retain(|&(_, id)| {
-                let has_room = bytes < BYTES_PER_US * SECOND;
+                let has_room = bytes < BYTES_PER_US * SECOND.as_micros();
                 bytes += cx.cluster.object(id).filter(|_| has_room).map_or(0, |object| object.len);
                 has_room
             });
             self.next = all.last().map_or(self.next, |&((place, pack), _)| (place, pack + 1));
         }
-        (self.started_at, self.due) = (Some(cx.now), cx.now + SECOND.max(bytes / BYTES_PER_US));
+        (self.started_at, self.due) = (Some(cx.now), cx.now + SECOND.max(bytes / BYTES_PER_US * MICROSECOND));
         cx.emit(Output::Scrub { objects: all.into_iter().map(|((_, pack), id)| (pack, id)).collect() });
     }
 
@@ -76,7 +76,7 @@ impl Scrubber {
 
     /// A slow disk is left alone for nine tenths of the time.
     pub fn handle_scrubbed(&mut self, now: SteadyTime) {
-        let took_us = self.started_at.take().map_or(0, |started_at| now - started_at);
+        let took_us = self.started_at.take().map_or(Micros::ZERO, |started_at| now - started_at);
         self.due = self.due.max(now + 9 * took_us);
         if self.mode == Mode::ReadingAll {
             self.mode = Mode::Sampling;
@@ -90,6 +90,7 @@ mod tests {
     use crate::copies::rule::tests::cluster;
     use crate::state::{Delta, ObjectRef};
     use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
+    use crosstap_timing::CaptureTime;
 
     /// Ten pack files, each of ten deltas of 4 MB.
     fn loaded_disk() -> (Context, BTreeMap<PackId, Vec<ObjectKey>>) {
@@ -98,7 +99,7 @@ mod tests {
             content: Content::Delta(ShardId(0)),
         };
         let object = |id| ObjectRef { id, len: 4_000_000, checksum: 0, holders: Default::default() };
-        let delta = |id| Delta { object: object(id), position_us: 0, open_connections: 0 };
+        let delta = |id| Delta { object: object(id), position_us: CaptureTime::ZERO, open_connections: 0 };
         let mut cluster = cluster("a");
         std::sync::Arc::make_mut(&mut cluster.shards[0]).chain = (0..100).map(id).map(delta).collect();
         let held =
@@ -109,9 +110,9 @@ mod tests {
     fn read_at(
         scrubber: &mut Scrubber,
         (cx, held): &mut (Context, BTreeMap<PackId, Vec<ObjectKey>>),
-        now_us: u64,
+        now_us: Micros,
     ) -> Vec<(PackId, ObjectId)> {
-        cx.now = SteadyTime::from_micros(now_us);
+        cx.now = SteadyTime::ZERO + now_us;
         scrubber.tick(cx, held);
         match cx.outputs.pop_front() {
             Some(Output::Scrub { objects }) => objects,
@@ -126,7 +127,7 @@ mod tests {
     #[test]
     fn a_disk_is_vouched_for_once_all_is_read_back_and_until_it_hangs() {
         let (scrubber, disk) = (&mut Scrubber::default(), &mut loaded_disk());
-        assert_eq!(read_at(scrubber, disk, 0).len(), 100);
+        assert_eq!(read_at(scrubber, disk, Micros::ZERO).len(), 100);
         assert!(!scrubber.is_checked(disk.0.now));
         scrubber.handle_scrubbed(disk.0.now);
         assert_eq!(read_at(scrubber, disk, SECOND).len(), 2);
@@ -148,11 +149,14 @@ mod tests {
     #[test]
     fn after_any_damage_everything_is_read_at_once_and_only_once() {
         let (scrubber, disk) = (&mut sampling(), &mut loaded_disk());
-        for (now_us, objects) in [(0, 2), (1, 100)] {
+        for (now_us, objects) in [(Micros::ZERO, 2), (MICROSECOND, 100)] {
             assert_eq!(read_at(scrubber, disk, now_us).len(), objects);
             scrubber.handle_damaged();
             scrubber.handle_scrubbed(disk.0.now);
         }
-        assert_eq!([2, SECOND + 1].map(|now_us| read_at(scrubber, disk, now_us).len()), [0, 2]);
+        assert_eq!(
+            [2 * MICROSECOND, SECOND + MICROSECOND].map(|now_us| read_at(scrubber, disk, now_us).len()),
+            [0, 2]
+        );
     }
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use crosstap_export::summary::{Drops, FeedDrops, Merge};
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::{Heartbeat, MinuteLosses};
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{HOUR, Micros, SteadyTime};
 
 /// A count is kept for this long after it was last heard. That outlasts a change of leader in an outage of the sink.
-const KEPT_US: u64 = 60 * 60 * SECOND;
+const KEPT_US: Micros = HOUR;
 
 /// By minute and tap.
 pub type DropsByMinute = BTreeMap<(u64, TapId), FeedDrops>;

@@ -13,7 +13,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{DarkTaps, Data, Heartbeat, ToNode, ToTap};
 use crosstap_protocol::turn::Place;
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{Micros, SteadyTime};
 pub use losses::{DropsByMinute, LossHistory};
 use refusals::Refusals;
 pub(crate) use sessions::RegisteredFeed;
@@ -106,7 +106,7 @@ impl Ingest {
         None
     }
 
-    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: u64, now: SteadyTime) {
+    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: Micros, now: SteadyTime) {
         self.turns.handle_copy_arriving(from, for_us, now);
     }
 
@@ -122,7 +122,7 @@ impl Ingest {
 
     /// Brings the links up to date with the cluster state and the time. `leads` says that the state is known to be
     /// current.
-    pub fn review(&mut self, cx: &mut Context, shards: &Shards, max_lag_us: u64, leads: bool) {
+    pub fn review(&mut self, cx: &mut Context, shards: &Shards, max_lag_us: Micros, leads: bool) {
         self.sessions.review(cx, shards, &mut self.turns, max_lag_us, leads);
         self.turns.set_cluster_size(ClusterSize::of(&cx.cluster));
         self.turns.tick(cx.now, |link, message| cx.emit(Output::ToTap { link, message }));
@@ -166,7 +166,7 @@ impl Ingest {
     }
 
     /// For how long, since the process started, some tap has had to wait for room on the node's link.
-    pub fn link_busy_us(&self) -> u64 {
+    pub fn link_busy_us(&self) -> Micros {
         self.turns.link_busy_us()
     }
 

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use crosstap_packet::TapId;
 
 use crosstap_protocol::messages::TapCounters;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{Micros, SteadyTime};
 
 /// Longer than a commit or a failover, in which a tap may hear only of the refusals of some shards.
-const LASTING_US: u64 = 5 * SECOND;
+const LASTING_US: Micros = Micros::from_secs(5);
 /// After this long without a refusal, the tap is merely quiet.
-const FORGET_US: u64 = 30 * SECOND;
+const FORGET_US: Micros = Micros::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Refusals(BTreeMap<TapId, Seen>);
@@ -53,9 +53,9 @@ mod tests {
             refusals.handle_counters(
                 0,
                 &TapCounters { counted, refused, ..TapCounters::default() },
-                SteadyTime::from_micros(second * SECOND),
+                SteadyTime::from_secs(second),
             );
-            refusals.are_total(0, SteadyTime::from_micros(second * SECOND))
+            refusals.are_total(0, SteadyTime::from_secs(second))
         };
         (0..60).filter(is_flagged).collect()
     }

@@ -13,7 +13,7 @@ use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
 use crosstap_protocol::messages::{DarkTaps, FeedEnd, Heartbeat, Hello, Holding, NodeAddress, ToTap};
 use crosstap_slice::CaptureSpan;
-use crosstap_timing::{LEADER_FIRST_US, RETRY_US, SteadyTime};
+use crosstap_timing::{CaptureTime, LEADER_FIRST_US, Micros, RETRY_US, SteadyTime};
 
 #[derive(Default)]
 pub(super) struct TapSessions {
@@ -23,7 +23,7 @@ pub(super) struct TapSessions {
     pub dark: DarkTaps,
     /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
-    max_lag_us: u64,
+    max_lag_us: Micros,
     /// When the run goes on without the taps that it still expects.
     skip_at: Option<SteadyTime>,
 }
@@ -37,12 +37,12 @@ struct TapSession {
     registered: Option<RegisteredFeed>,
     /// Where its input ends, until the cluster state has that.
     end: Option<FeedEnd>,
-    covers_until_us: Option<u64>,
+    covers_until_us: Option<CaptureTime>,
     waiting: Option<Waiting>,
     /// See [`Successor::is_queued`].
     is_queued: bool,
-    told_until_us: Option<u64>,
-    watermark_us: u64,
+    told_until_us: Option<CaptureTime>,
+    watermark_us: CaptureTime,
 }
 
 /// The tap that a link feeds, and which of that tap's successive feeds it is.
@@ -70,7 +70,7 @@ struct Review<'a> {
     takeovers: &'a Takeovers,
     dark: &'a DarkTaps,
     nodes: &'a [NodeAddress],
-    max_lag_us: u64,
+    max_lag_us: Micros,
     /// Whether either of those has changed.
     has_news: bool,
     changes: Vec<(TapId, TapChange)>,
@@ -142,9 +142,9 @@ impl TapSessions {
             let reason = format!(
                 "the cluster has {} shards and {} ms batches, but this tap's configuration says {} and {} ms",
                 layout.shards,
-                layout.step_us / 1000,
+                layout.step_us.as_millis(),
                 hello.shards,
-                hello.step_us / 1000
+                hello.step_us.as_millis()
             );
             cx.emit(Output::ToTap { link: id, message: ToTap::Rejected(reason) });
             self.close(id);
@@ -176,7 +176,7 @@ impl TapSessions {
         cx: &mut Context,
         shards: &Shards,
         turns: &mut Turns,
-        max_lag_us: u64,
+        max_lag_us: Micros,
         leads: bool,
     ) {
         let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
@@ -285,7 +285,7 @@ impl TapSession {
             self.waiting = Some(Waiting { next_proposal: cx.now + RETRY_US, ..waiting });
             let cover = |span| TapChange::Cover { feed: hello.feed, span };
             let changes = if is_current {
-                let until_us = self.covers_until_us.unwrap_or(u64::MAX);
+                let until_us = self.covers_until_us.unwrap_or(CaptureTime::MAX);
                 [hello.span.map(|span| cover(CaptureSpan { until_us, ..span })), Some(change)]
             } else {
                 [Some(change), hello.span.map(cover)]

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::{Hello, Holding, Tally, ToTap};
+use crosstap_timing::CaptureTime;
 
 use crate::state::Tap;
 
@@ -47,6 +48,6 @@ impl Takeovers {
         let is_replaced = hello.live
             && tap.feed.is_some_and(|feed| feed.id == successor.hello.feed && feed.took_over)
             && tap.fenced.last() == Some(&hello.feed);
-        is_replaced.then(|| ToTap::Replaced { from_us: successor.from_us.unwrap_or(u64::MAX) })
+        is_replaced.then(|| ToTap::Replaced { from_us: successor.from_us.unwrap_or(CaptureTime::MAX) })
     }
 }

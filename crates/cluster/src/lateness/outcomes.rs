@@ -6,27 +6,27 @@ use crosstap_packet::TapId;
 use crosstap_protocol::ids::ObjectId;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::Outcomes;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 
 use super::LagTracker;
 use crate::state::ClusterState;
 
 /// How long data may wait unremarked, and for how long a loss is shown.
-const PATIENCE_US: u64 = 10 * SECOND;
+const PATIENCE_US: Micros = Micros::from_secs(10);
 /// What is left of that for a late tap and the commit itself, after a batch and an interval of the default length.
-const SLACK_US: u64 = 6 * SECOND;
+const SLACK_US: Micros = Micros::from_secs(6);
 
 /// What a node knows of the cluster at one moment.
 struct Sight<'a> {
-    committed_us: u64,
+    committed_us: CaptureTime,
     /// Whether a live tap is open.
     is_live: bool,
     /// In capture time, if one is and has been heard.
-    present_us: Option<u64>,
+    present_us: Option<CaptureTime>,
     /// The furthest that any tap has sent.
-    sent_us: u64,
+    sent_us: CaptureTime,
     /// How far commits trail by design: a batch and a commit interval.
-    cycle_us: u64,
+    cycle_us: Micros,
     evictions: u64,
     outbox: &'a mut dyn Iterator<Item = ObjectId>,
 }
@@ -35,14 +35,14 @@ struct Sight<'a> {
 pub(crate) struct OutcomeWatch {
     losses: BTreeMap<TapId, Rises>,
     /// For each live tap, also the capture time at which it was first seen live. Time before its start is no loss.
-    gaps: BTreeMap<TapId, (u64, Rises)>,
+    gaps: BTreeMap<TapId, (CaptureTime, Rises)>,
     evictions: Rises,
-    committed_us: u64,
+    committed_us: CaptureTime,
     /// When commits last moved, or had nothing to do.
     moved_at: Option<SteadyTime>,
     /// When no live tap was last seen open. Commits stand still without one, so no live packet has waited longer.
     not_live_at: Option<SteadyTime>,
-    commits_trail_us: Option<u64>,
+    commits_trail_us: Option<Micros>,
     /// When each file of the outbox was first seen there.
     files: BTreeMap<ObjectId, SteadyTime>,
 }
@@ -71,7 +71,7 @@ impl OutcomeWatch {
         &mut self,
         cluster: &ClusterState,
         lags: &LagTracker,
-        commit_interval_us: u64,
+        commit_interval_us: Micros,
         now: SteadyTime,
     ) {
         for id in 0..cluster.taps.len() {
@@ -92,7 +92,7 @@ impl OutcomeWatch {
             committed_us,
             is_live,
             present_us: lags.present_us(now).max(lags.typical_captured_us(cluster, now)).filter(|_| is_live),
-            sent_us: sent_us.max().unwrap_or(0),
+            sent_us: sent_us.max().unwrap_or(CaptureTime::ZERO),
             cycle_us: cluster.layout.step_us + commit_interval_us,
             evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,
             outbox: &mut cluster.outbox().map(|file| file.object.id),
@@ -109,9 +109,9 @@ impl OutcomeWatch {
     fn handle_gaps(
         &mut self,
         tap: TapId,
-        live_at_us: Option<u64>,
-        gaps_us: u64,
-        committed_us: u64,
+        live_at_us: Option<CaptureTime>,
+        gaps_us: Micros,
+        committed_us: CaptureTime,
         now: SteadyTime,
     ) {
         let Some(present_us) = live_at_us else {
@@ -122,7 +122,7 @@ impl OutcomeWatch {
         // The cluster's time can be set back.
         *from_us = present_us.min(*from_us);
         if committed_us > *from_us {
-            rises.handle(gaps_us, now);
+            rises.handle(gaps_us.as_micros(), now);
         }
     }
 
@@ -132,10 +132,10 @@ impl OutcomeWatch {
         let is_idle = sight.present_us.is_none() && sight.sent_us <= sight.committed_us;
         let moved_at = *self.moved_at.insert(self.moved_at.filter(|_| !has_moved && !is_idle).unwrap_or(now));
         self.not_live_at = if sight.is_live { self.not_live_at } else { Some(now) };
-        let live_for_us = self.not_live_at.map_or(u64::MAX, |at| now - at);
+        let live_for_us = self.not_live_at.map_or(Micros::MAX, |at| now - at);
         // Recorded traffic has no present, and neither has a position before the first commit.
-        let trail_us = match sight.present_us.filter(|_| sight.committed_us > 0) {
-            Some(present_us) => present_us.saturating_sub(sight.committed_us).min(live_for_us),
+        let trail_us = match sight.present_us.filter(|_| sight.committed_us > CaptureTime::ZERO) {
+            Some(present_us) => present_us.saturating_since(sight.committed_us).min(live_for_us),
             None => now - moved_at,
         };
         self.commits_trail_us = (trail_us > PATIENCE_US.max(sight.cycle_us + SLACK_US)).then_some(trail_us);
@@ -156,6 +156,7 @@ impl OutcomeWatch {
 #[cfg(test)]
 mod tests {
     use crosstap_protocol::ids::{CommitId, Content, NodeId};
+    use crosstap_timing::SECOND;
 
     use super::*;
 
@@ -185,19 +186,25 @@ mod tests {
     fn troubled(story: impl Fn(u64) -> Second) -> Vec<u64> {
         let mut watch = OutcomeWatch::default();
         let is_troubled = |&second: &u64| {
-            let (now, state) = (SteadyTime::from_micros(second * SECOND), story(second));
+            let (now, state) = (SteadyTime::from_secs(second), story(second));
             watch.handle_counters(3, &TapCounters { dropped: state.lost, ..TapCounters::default() }, now);
-            let present_us = state.present.map(|present| present * SECOND);
-            watch.handle_gaps(3, present_us, state.gaps, state.committed * SECOND, now);
+            let present_us = state.present.map(CaptureTime::from_secs);
+            watch.handle_gaps(
+                3,
+                present_us,
+                Micros::from_micros(state.gaps),
+                CaptureTime::from_secs(state.committed),
+                now,
+            );
             let file = |sequence| ObjectId {
                 commit: CommitId { node: NodeId(0), epoch: 1, sequence },
                 content: Content::File(0),
             };
             let sight = Sight {
-                committed_us: state.committed * SECOND,
+                committed_us: CaptureTime::from_secs(state.committed),
                 is_live: state.present.is_some(),
                 present_us,
-                sent_us: state.sent * SECOND,
+                sent_us: CaptureTime::from_secs(state.sent),
                 cycle_us: 4 * SECOND,
                 evictions: state.evictions,
                 outbox: &mut state.files.map(file),

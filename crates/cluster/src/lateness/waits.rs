@@ -5,8 +5,9 @@ use std::collections::BTreeSet;
 use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
 use crosstap_timing::{
-    BUSY_DUE_AFTER_US, CATCH_UP_US, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDLE_TIMEOUT_US, DUE_AFTER_US,
-    EARLY_EXPORT_INTERVAL_US, FORESIGHT_US, LONG_WAIT_US, SILENT_US, SteadyTime,
+    BUSY_DUE_AFTER_US, CATCH_UP_US, CaptureTime, DEFAULT_COMMIT_INTERVAL_US, DEFAULT_IDLE_TIMEOUT_US,
+    DUE_AFTER_US, EARLY_EXPORT_INTERVAL_US, FORESIGHT_US, LONG_WAIT_US, MICROSECOND, Micros, SILENT_US,
+    SteadyTime, WallTime,
 };
 
 use super::LagTracker;
@@ -17,17 +18,17 @@ use crate::worker::{Progress, Wait, WaitReport};
 pub(crate) struct Waits {
     next_review: SteadyTime,
     /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
-    due_us: Option<[u64; 3]>,
+    due_us: Option<[CaptureTime; 3]>,
     /// When the taps that were waited for came back, or were given up on.
     ended_at: Option<SteadyTime>,
     /// The taps of every wait from which some shard of this node has not caught up.
     awaited: BTreeSet<TapId>,
     /// The present at which those waits were last reviewed, here or by a shard's last owner.
-    reviewed_us: u64,
+    reviewed_us: CaptureTime,
     /// Where its slowest shard was at the last review, and since when.
-    stand: (u64, SteadyTime),
+    stand: (CaptureTime, SteadyTime),
     /// When this node first knew the present, in capture time.
-    first_present_us: Option<u64>,
+    first_present_us: Option<CaptureTime>,
 }
 
 /// What a node knows of the taps and the time at one moment.
@@ -37,7 +38,7 @@ pub(crate) struct Moment<'a> {
     pub lags: &'a LagTracker,
     pub now: SteadyTime,
     /// By the clock that deadlines go by, if that is known.
-    pub wall_us: Option<u64>,
+    pub wall_us: Option<WallTime>,
     /// How long the workers take for a batch, as a share of its length.
     pub workers_percent: u64,
 }
@@ -71,14 +72,18 @@ impl Waits {
         }
         for (tap, reach_us) in wait.behind {
             // Another shard may have been committed later.
-            let from_us = if reach_us == 0 { 0 } else { reach_us.max(cluster.highest_position_us()) };
+            let from_us = if reach_us == CaptureTime::ZERO {
+                CaptureTime::ZERO
+            } else {
+                reach_us.max(cluster.highest_position_us())
+            };
             lags.resume_wait(now, tap, from_us..wait.present_us);
         }
     }
 
     /// Returns what to tell the workers, if anything.
     pub fn review(&mut self, moment: Moment, progress: &Progress) -> Option<WaitReport> {
-        let (now, analysed_us) = (moment.now, progress.analysed_us.unwrap_or(0));
+        let (now, analysed_us) = (moment.now, progress.analysed_us.unwrap_or(CaptureTime::ZERO));
         if !moment.lags.knows_present(now) || (now < self.next_review && !self.has_more_due(moment)) {
             return None;
         }
@@ -115,20 +120,20 @@ impl Waits {
 
 impl Moment<'_> {
     /// How much of the deadline of a record that was last seen at `seen_us` has gone by.
-    fn used_us(&self, seen_us: u64) -> u64 {
+    fn used_us(&self, seen_us: CaptureTime) -> Micros {
         // A tap that was cut off sealed its batches long before they were heard. Any tap's take a moment to arrive.
         let sealed_us = self.lags.sealed_since_us(seen_us, self.now).saturating_sub(SILENT_US);
         // A new agent's first watermark can be ahead of the clock, and take the present with it.
-        let age_us = self.wall_us.unwrap_or(u64::MAX).saturating_sub(seen_us);
+        let age_us = self.wall_us.unwrap_or(WallTime::MAX).saturating_since(seen_us.as_wall());
         self.lags.used_us(seen_us, self.now).max(sealed_us).min(age_us)
     }
 
-    fn idle_us(&self, seen_us: u64) -> u64 {
+    fn idle_us(&self, seen_us: CaptureTime) -> Micros {
         self.cluster.settings.schedule.deadline_us(seen_us) - seen_us
     }
 
     /// For how long a record could have been closed if the taps had gone on as they ran.
-    fn held_us(&self, seen_us: u64) -> u64 {
+    fn held_us(&self, seen_us: CaptureTime) -> Micros {
         self.used_us(seen_us).saturating_sub(self.idle_us(seen_us))
     }
 
@@ -136,18 +141,18 @@ impl Moment<'_> {
     ///
     /// To wait with those gains nothing. And a busy node needs the time, since its copies and uploads are slow while it
     /// catches up.
-    fn foreseen_us(&self, analysed_us: u64) -> u64 {
-        let present_us = self.lags.present_us(self.now).unwrap_or(0);
-        let due_within = |lead_us: u64| {
+    fn foreseen_us(&self, analysed_us: CaptureTime) -> CaptureTime {
+        let present_us = self.lags.present_us(self.now).unwrap_or(CaptureTime::ZERO);
+        let due_within = |lead_us: Micros| {
             let before_us = first_not(present_us, |seen_us| self.held_us(seen_us) + lead_us >= DUE_AFTER_US);
-            let backlog_us = (before_us + self.idle_us(before_us)).saturating_sub(analysed_us);
+            let backlog_us = (before_us + self.idle_us(before_us)).saturating_since(analysed_us);
             (backlog_us * self.workers_percent.min(100) / 100 >= lead_us).then_some(before_us)
         };
-        [FORESIGHT_US, FORESIGHT_US / 2].into_iter().find_map(due_within).unwrap_or(0)
+        [FORESIGHT_US, FORESIGHT_US / 2].into_iter().find_map(due_within).unwrap_or(CaptureTime::ZERO)
     }
 
     /// The capture times before which records, those of busy connections, and bookings are due.
-    fn due_us(&self, present_us: u64) -> [u64; 3] {
+    fn due_us(&self, present_us: CaptureTime) -> [CaptureTime; 3] {
         // Busy connections' extra time is taken from a failover's, and is of use only if the wait ends within it.
         let busy_after_us = |seen_us| {
             let ends_first = self.lags.max_lag_us() + DEFAULT_COMMIT_INTERVAL_US
@@ -162,7 +167,7 @@ impl Moment<'_> {
         ]
     }
 
-    fn wait_report(&self, present_us: u64, first_present_us: u64) -> WaitReport {
+    fn wait_report(&self, present_us: CaptureTime, first_present_us: CaptureTime) -> WaitReport {
         let (cluster, now) = (self.cluster, self.now);
         let schedule = &cluster.settings.schedule;
         let delay_us = |seen_us| self.lags.delay_us(seen_us, now);
@@ -173,12 +178,13 @@ impl Moment<'_> {
         // Until then a tap's silence may be this node's own fault.
         if self.lags.is_settled(now) {
             // In a new cluster, a tap that has yet to start has been waited for since the first one did.
-            let position_us =
-                Some(cluster.lowest_position_us()).filter(|&us| us > 0).unwrap_or(first_present_us);
+            let position_us = Some(cluster.lowest_position_us())
+                .filter(|&us| us > CaptureTime::ZERO)
+                .unwrap_or(first_present_us);
             let reaches_us = (0..).zip(cluster.taps.iter()).filter_map(|(id, tap)| {
                 Some((id, self.lags.of(usize::from(id)).reach_us(tap)?.max(position_us)))
             });
-            let has_lost_time = |reach_us: u64| {
+            let has_lost_time = |reach_us: CaptureTime| {
                 // Since it passed the oldest open record, or the oldest packet that is not booked.
                 let oldest_us =
                     [schedule.silent_before_us(reach_us), reach_us.saturating_sub(DEFAULT_IDLE_TIMEOUT_US)];
@@ -187,7 +193,7 @@ impl Moment<'_> {
                 oldest_us.into_iter().any(|seen_us| delay_us(seen_us) > expected_us(seen_us) + LONG_WAIT_US)
             };
             let slowest_us = reaches_us.clone().map(|(_, reach_us)| reach_us).min().unwrap_or(present_us);
-            let is_behind = |&(id, reach_us): &(TapId, u64)| {
+            let is_behind = |&(id, reach_us): &(TapId, CaptureTime)| {
                 if self.lags.silence_us(id.into(), now) > LONG_WAIT_US {
                     // A shard that has moved here lacks all that the tap sent after the shard's last commit. Beside a
                     // late tap, that is many seconds. But a shard that has reached the slowest tap waits for that one.
@@ -207,12 +213,12 @@ impl Moment<'_> {
 }
 
 /// The time up to `until_us` from which `is_due` no longer holds.
-fn first_not(until_us: u64, is_due: impl Fn(u64) -> bool) -> u64 {
-    let (mut low_us, mut high_us) = (0, until_us);
+fn first_not(until_us: CaptureTime, is_due: impl Fn(CaptureTime) -> bool) -> CaptureTime {
+    let (mut low_us, mut high_us) = (CaptureTime::ZERO, until_us);
     while low_us < high_us {
-        let middle_us = low_us.midpoint(high_us);
+        let middle_us = low_us + (high_us - low_us) / 2;
         if is_due(middle_us) {
-            low_us = middle_us + 1;
+            low_us = middle_us + MICROSECOND;
         } else {
             high_us = middle_us;
         }

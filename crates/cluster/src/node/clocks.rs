@@ -11,18 +11,18 @@ use crate::node::LinkId;
 use crate::state::ClusterState;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Clocks;
-use crosstap_timing::{RECONNECT_US, ROUND_TRIP_US, SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, RECONNECT_US, ROUND_TRIP_US, SignedMicros, SteadyTime, WallTime};
 
-const FORGET_US: u64 = 5 * SECOND;
-const TRANSIT_US: u64 = ROUND_TRIP_US / 2;
+const FORGET_US: Micros = Micros::from_secs(5);
+const TRANSIT_US: Micros = ROUND_TRIP_US.divided_by(2);
 
 #[derive(Default)]
 pub(crate) struct NodeClocks {
     /// This and `voted` come with the time at which they held.
     own: Option<(ClockSample, SteadyTime)>,
-    voted: Option<(u64, SteadyTime)>,
+    voted: Option<(WallTime, SteadyTime)>,
     /// The last vote in which this node's clock was not the only one, with ties going to the one before.
-    compared: Option<(u64, SteadyTime)>,
+    compared: Option<(WallTime, SteadyTime)>,
     started_at: Option<SteadyTime>,
     /// The last vote had other clocks, at least half of the live taps' among them, and none disagreed.
     is_undisputed: bool,
@@ -139,29 +139,38 @@ impl NodeClocks {
 
     /// The wall clock by which deadlines begin and end. While the node hears no other clock, it runs on from the last
     /// vote that had one, so that both ends of a delay are on one clock although the node's own is wrong.
-    pub fn deadline_time_us(&self, now: SteadyTime) -> Option<u64> {
+    pub fn deadline_time_us(&self, now: SteadyTime) -> Option<WallTime> {
         self.compared.or(self.voted).map(|(time_us, at)| time_us.saturating_add(now - at))
     }
 
     /// The wall clock, as the vote among the clocks has it.
-    pub fn time_us(&self, now: SteadyTime) -> Option<u64> {
+    pub fn time_us(&self, now: SteadyTime) -> Option<WallTime> {
         self.voted.map(|(time_us, at)| time_us.saturating_add(now - at))
     }
 
     /// How far a node's clock is ahead, if that is too far either way.
-    pub fn error_us(&self, cluster: &ClusterState, node: NodeId, now: SteadyTime) -> Option<i64> {
-        let error_us = self.nodes.get(&node)?.sample_at(now).wall_us.wrapping_sub(self.time_us(now)?) as i64;
+    pub fn error_us(&self, cluster: &ClusterState, node: NodeId, now: SteadyTime) -> Option<SignedMicros> {
+        let error_us = self.nodes.get(&node)?.sample_at(now).wall_us.signed_since(self.time_us(now)?);
         (error_us.unsigned_abs() > cluster.settings.schedule.max_skew_us + TRANSIT_US).then_some(error_us)
     }
 
     /// How far a position is in the future, if it is further than any can rightly be.
-    pub fn ahead_us(&self, cluster: &ClusterState, position_us: u64, now: SteadyTime) -> Option<u64> {
-        position_ahead_us(position_us, self.time_us(now)?, cluster.settings.schedule.max_skew_us)
+    pub fn ahead_us(
+        &self,
+        cluster: &ClusterState,
+        position_us: CaptureTime,
+        now: SteadyTime,
+    ) -> Option<Micros> {
+        position_ahead_us(position_us, self.time_us(now)?.as_capture(), cluster.settings.schedule.max_skew_us)
     }
 
     /// The latest that a right clock can read.
-    pub fn latest_us(&self, cluster: &ClusterState, now: SteadyTime) -> Option<u64> {
-        Some(self.time_us(now)?.saturating_add(cluster.settings.schedule.max_skew_us + TRANSIT_US))
+    pub fn latest_us(&self, cluster: &ClusterState, now: SteadyTime) -> Option<CaptureTime> {
+        Some(
+            self.time_us(now)?
+                .as_capture()
+                .saturating_add(cluster.settings.schedule.max_skew_us + TRANSIT_US),
+        )
     }
 }
 
@@ -180,42 +189,48 @@ fn follow<K: Ord>(
 mod tests {
     use crosstap_protocol::admin::TapSpec;
     use crosstap_protocol::clock::{ClockId, ClusterClock, HostClock, Now};
-    use crosstap_timing::HEARTBEAT_US;
+    use crosstap_timing::{HEARTBEAT_US, HOUR, SECOND};
 
     use super::*;
     use crate::state::{Feed, Tap};
 
-    const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+    const EPOCH_US: WallTime = WallTime::from_secs(1_800_000_000);
 
     /// The errors, in hours, that the first tap's idea of the time takes on. A new lone node has a right clock. Each
     /// tap has a host of its own, whose clock is so many hours off, and connects after so many seconds.
     fn errors_h(taps: &[(i64, u64)]) -> Vec<i64> {
-        let sample = ClusterState::sample(&[0]);
+        let sample = ClusterState::sample(&[CaptureTime::ZERO]);
         let specs = (0..taps.len()).map(|tap| TapSpec { name: format!("t{tap}"), site: Default::default() });
         let node = vec![sample.member(NodeId(0)).spec.clone()];
         let cluster =
             ClusterState::genesis(sample.layout, sample.settings.schedule.clone(), node, specs.collect());
         let read = |error_h: i64, us| Now {
-            steady: SteadyTime::from_micros(us),
+            steady: SteadyTime::ZERO + us,
             uptime_us: us,
-            wall_us: (EPOCH_US + us).saturating_add_signed(error_h * 3600 * SECOND as i64),
+            wall_us: (EPOCH_US + us).saturating_add_signed(HOUR.signed() * error_h),
         };
         let id = |host| ClockId { host, process: host };
         let sample = |host, now| HostClock::new(id(host), now).sample(now);
         let (mut clocks, mut errors_h) = (NodeClocks::default(), Vec::new());
-        let mut first = ClusterClock::new(id(0), cluster.settings.schedule.max_skew_us, read(taps[0].0, 0));
-        for us in (0..6 * SECOND).step_by(HEARTBEAT_US as usize) {
-            let (now, own) = (SteadyTime::from_micros(us), sample(99, read(0, us)));
+        let mut first =
+            ClusterClock::new(id(0), cluster.settings.schedule.max_skew_us, read(taps[0].0, Micros::ZERO));
+        for us in (0..6 * SECOND / HEARTBEAT_US).map(|beat| beat * HEARTBEAT_US) {
+            let (now, own) = (SteadyTime::ZERO + us, sample(99, read(0, us)));
             clocks.handle_own(own, now);
             clocks.handle_node(NodeId(0), Some(own), now);
             for (link, &(error_h, _)) in (0..).zip(taps).filter(|(_, tap)| us >= tap.1 * SECOND) {
                 clocks.handle_tap(link, Some(sample(link, read(error_h, us))), now);
             }
             clocks.vote(&cluster, now);
-            first.handle_clocks(0, &clocks.for_taps(&cluster, now).unwrap(), 1000, read(taps[0].0, us));
+            first.handle_clocks(
+                0,
+                &clocks.for_taps(&cluster, now).unwrap(),
+                Micros::from_micros(1000),
+                read(taps[0].0, us),
+            );
             let time_us = first.read(read(taps[0].0, us)).map(|reading| reading.cluster_us());
             errors_h.extend(
-                time_us.map(|time_us| time_us.wrapping_sub(EPOCH_US + us) as i64 / (3599 * SECOND as i64)),
+                time_us.map(|time_us| time_us.as_wall().signed_since(EPOCH_US + us).as_secs() / 3599),
             );
         }
         errors_h.dedup();
@@ -224,12 +239,12 @@ mod tests {
 
     #[test]
     fn a_new_node_knows_the_time_once_half_of_the_live_taps_agree_with_it() {
-        let mut cluster = ClusterState::sample(&[0]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::ZERO]);
         let feed = Some(Feed { id: 1, live: true, took_over: false });
         cluster.taps = vec![Tap { feed, until_us: None, ..cluster.taps[0].clone() }; 4].into();
         let now = SteadyTime::ZERO;
         let sample = |host, ahead_s: u64| {
-            let read = Now { steady: now, uptime_us: 0, wall_us: EPOCH_US + ahead_s * SECOND };
+            let read = Now { steady: now, uptime_us: Micros::ZERO, wall_us: EPOCH_US + ahead_s * SECOND };
             HostClock::new(ClockId { host, process: host }, read).sample(read)
         };
         let is_known = |taps_ahead_s: &[u64]| {
@@ -265,18 +280,18 @@ mod tests {
         (3..20).for_each(|behind_s| keeps_the_taps_time(behind_s * SECOND));
     }
 
-    fn keeps_the_taps_time(own_behind_us: u64) {
+    fn keeps_the_taps_time(own_behind_us: Micros) {
         let mut clocks = NodeClocks::default();
         for us in (0..40).map(|second| second * SECOND) {
-            let now = SteadyTime::from_micros(us);
-            let cluster = ClusterState::sample(&[EPOCH_US + us.min(10 * SECOND)]);
+            let now = SteadyTime::ZERO + us;
+            let cluster = ClusterState::sample(&[EPOCH_US.as_capture() + us.min(10 * SECOND)]);
             let sample = |host, behind_us| {
                 let read = Now { steady: now, uptime_us: us, wall_us: EPOCH_US + us - behind_us };
                 HostClock::new(ClockId { host, process: host }, read).sample(read)
             };
             clocks.handle_own(sample(99, own_behind_us), now);
             clocks.handle_node(NodeId(0), Some(sample(99, own_behind_us)), now);
-            clocks.handle_tap(0, Some(sample(0, 0)), now);
+            clocks.handle_tap(0, Some(sample(0, Micros::ZERO)), now);
             clocks.vote(&cluster, now);
             assert_eq!(clocks.deadline_time_us(now), Some(EPOCH_US + us));
         }

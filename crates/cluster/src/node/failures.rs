@@ -47,7 +47,7 @@ impl Failures {
                 .expect("a slice fits in a frame, and so in a spool");
             let tap = &cx.cluster.taps[usize::from(tap)].spec.name;
             cx.emit(Output::Keep {
-                name: format!("{tap}.{step_start_us}.shard{shard}.spool"),
+                name: format!("{tap}.{}.shard{shard}.spool", step_start_us.as_micros()),
                 bytes: bytes.into(),
             });
         }

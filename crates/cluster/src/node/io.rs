@@ -13,7 +13,7 @@ use crosstap_export::PrefixGroups;
 use crosstap_protocol::clock::ClockSample;
 use crosstap_protocol::ids::{NodeId, ObjectId, ObjectKey};
 use crosstap_protocol::messages::{Report, ToNode, ToTap};
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{Micros, SteadyTime};
 
 /// The driver's number for one tap connection, never used twice.
 pub type LinkId = u64;
@@ -52,7 +52,7 @@ pub enum Input {
     /// More of a peer's copy has arrived in the last [`COPY_NOTICE_US`](crosstap_timing::COPY_NOTICE_US), but not all.
     CopyArriving {
         from: NodeId,
-        for_us: u64,
+        for_us: Micros,
     },
     TapClosed {
         link: LinkId,
@@ -97,7 +97,7 @@ pub enum Input {
         request: RequestId,
         durable: bool,
         /// For how long the sink has had the file from an earlier upload, if that is known.
-        held_us: u64,
+        held_us: Micros,
     },
     Sink(SinkEvent),
 }
@@ -140,7 +140,7 @@ pub enum Output {
         path: String,
         bytes: Bytes,
         /// It may take this long, even if the sink's own time limit is shorter.
-        allowance_us: u64,
+        allowance_us: Micros,
         /// Whether an earlier upload may have arrived, by this process or by one that failed before it could say so.
         may_be_there: bool,
     },

@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::{FlowKey, Side};
 use crosstap_protocol::messages::LongStep;
-use crosstap_timing::{SECOND, STALL_US, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, SECOND, STALL_US, SteadyTime};
 
 use crate::worker::LargeStep;
 
 /// A step that has taken this long is reported.
-const LONG_US: u64 = SECOND;
+const LONG_US: Micros = SECOND;
 /// A worker that takes longer than this for each packet, a hundred times the usual, is taken to hang.
-const SLOWEST_US_PER_PACKET: u64 = 10;
+const SLOWEST_PER_PACKET: Micros = Micros::from_micros(10);
 
 #[derive(Default)]
 pub(super) struct LongSteps {
@@ -33,7 +33,7 @@ struct Running {
 
 impl Running {
     fn hangs(&self, now: SteadyTime) -> bool {
-        now - self.since > STALL_US + self.step.packets * SLOWEST_US_PER_PACKET
+        now - self.since > STALL_US + self.step.packets * SLOWEST_PER_PACKET
     }
 }
 
@@ -74,7 +74,10 @@ impl LongSteps {
 
 /// The endpoints of the longest run of packets in the step's slices.
 fn busiest_key(step: &LargeStep) -> String {
-    let runs = step.slices.iter().flat_map(|slice| crosstap_slice::runs(slice, 0..1));
+    let runs = step
+        .slices
+        .iter()
+        .flat_map(|slice| crosstap_slice::runs(slice, CaptureTime::ZERO..CaptureTime::from_micros(1)));
     let endpoints = |key: FlowKey| format!("{} and {}", key.endpoint(Side::Low), key.endpoint(Side::High));
     runs.max_by_key(|run| run.packets).map(|run| endpoints(run.key)).unwrap_or_default()
 }
@@ -88,7 +91,7 @@ mod tests {
     use super::*;
 
     fn at(second: u64) -> SteadyTime {
-        SteadyTime::from_micros(second * SECOND)
+        SteadyTime::from_secs(second)
     }
 
     fn begun() -> LongSteps {
@@ -97,11 +100,15 @@ mod tests {
             ..Packet::default()
         };
         let slice = |packets: &[Packet]| {
-            Bytes::copy_from_slice(crosstap_slice::Encoder::default().encode(packets, 0))
+            Bytes::copy_from_slice(crosstap_slice::Encoder::default().encode(packets, CaptureTime::ZERO))
         };
         let slices = vec![slice(&[packet(1)]), slice(&[packet(2); 3])];
         let mut steps = LongSteps::default();
-        steps.begin(0, LargeStep { shard: ShardId(7), start_us: 0, packets: 1_000_000, slices }, at(0));
+        steps.begin(
+            0,
+            LargeStep { shard: ShardId(7), start_us: CaptureTime::ZERO, packets: 1_000_000, slices },
+            at(0),
+        );
         steps
     }
 

@@ -1,12 +1,12 @@
 //! What the leader checks of an order to retire a tap, and the date that it gives it.
 
 use crosstap_protocol::admin::Admin;
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SECOND, WallTime};
 
 use super::Node;
 
 /// Well above the default `max-lag`, so that only a stall or a long wait stands in the way of retiring a tap.
-const MAX_BACKLOG_US: u64 = 60 * SECOND;
+const MAX_BACKLOG_US: Micros = Micros::from_secs(60);
 
 impl Node {
     /// A retired tap is not waited for from the committed position on, whatever it still holds.
@@ -17,15 +17,16 @@ impl Node {
         };
         let (name, position_us) =
             (admin.taps_to_retire().iter().find(is_live)?, cluster.highest_position_us());
-        if position_us == 0 {
+        if position_us == CaptureTime::ZERO {
             return None;
         }
         let live = cluster.taps.iter().enumerate().filter(|(_, tap)| tap.is_live());
         let sent_us = live.filter_map(|(id, _)| self.lags.of(id).watermark_us()).max();
         // If no tap is heard, they may all be capturing on. The clock keeps this out of the way of `reset-time`.
-        let present_us = self.lags.present_us(self.cx.now).min(self.clocks.time_us(self.cx.now));
+        let present_us =
+            self.lags.present_us(self.cx.now).min(self.clocks.time_us(self.cx.now).map(WallTime::as_capture));
         let sent_us = sent_us.max(present_us)?;
-        let behind_us = sent_us.saturating_sub(position_us);
+        let behind_us = sent_us.saturating_since(position_us);
         (behind_us > MAX_BACKLOG_US).then(|| {
             format!(
                 "the cluster is {} s behind its taps, and would go through that time without {name}; \
@@ -59,16 +60,17 @@ impl Node {
     }
 
     /// How far the live taps may have captured, heard or not. It errs towards late, which only makes records partial.
-    fn capture_time_us(&self) -> Option<u64> {
+    fn capture_time_us(&self) -> Option<CaptureTime> {
         let (cluster, now) = (&self.cx.cluster, self.cx.now);
         let latest_us = self.clocks.latest_us(cluster, now);
         let heard_us = self.lags.present_us(now).max(self.lags.front_us(cluster, latest_us));
         // The present stands still while no node runs. The wall clock does not, and the shards keep their lag behind it.
         let reports = cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
         let lag_us = reports.filter_map(|report| report.least_lag_us).min();
-        let lag_us = lag_us.or((!self.lags.is_present_fresh()).then_some(0));
+        let lag_us = lag_us.or((!self.lags.is_present_fresh()).then_some(Micros::ZERO));
         let wall_us = self.clocks.deadline_time_us(now);
-        let clock_us = wall_us.zip(lag_us).map(|(wall_us, lag_us)| wall_us.saturating_sub(lag_us));
+        let clock_us =
+            wall_us.zip(lag_us).map(|(wall_us, lag_us)| wall_us.saturating_sub(lag_us).as_capture());
         heard_us
             .max(clock_us)
             .min(latest_us)

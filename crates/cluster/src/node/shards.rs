@@ -14,7 +14,7 @@ use crate::settings::Tuning;
 use crate::worker::{AckState, Job, ShardCut, ShardState};
 use crosstap_protocol::ids::{Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Data, ShardAck};
-use crosstap_timing::{HEARTBEAT_US, SteadyTime};
+use crosstap_timing::{CaptureTime, HEARTBEAT_US, SteadyTime};
 
 pub(crate) struct Shards {
     tuning: Tuning,
@@ -22,7 +22,7 @@ pub(crate) struct Shards {
     owned: BTreeMap<ShardId, Owned>,
     /// The next two follow from `owned`. They are needed for each shard that is loaded, so they are kept at hand.
     /// The committed positions of the served shards, each with how many are at it.
-    positions: BTreeMap<u64, usize>,
+    positions: BTreeMap<CaptureTime, usize>,
     /// Those that the leader wants elsewhere.
     moving: Vec<ShardId>,
     /// The budget that the workers have been given for each shard.
@@ -45,7 +45,7 @@ enum State {
     Loading,
     /// `ack_states` are the committed ones, as of `committed_us`.
     Serving {
-        committed_us: u64,
+        committed_us: CaptureTime,
         ack_states: Vec<AckState>,
     },
     /// Handed over in a commit in flight.
@@ -190,7 +190,7 @@ impl Shards {
     }
 
     /// The committed position of the served shard that is furthest behind.
-    pub fn committed_us(&self) -> Option<u64> {
+    pub fn committed_us(&self) -> Option<CaptureTime> {
         self.positions.keys().next().copied()
     }
 
@@ -274,6 +274,7 @@ impl Shards {
 mod tests {
     use crosstap_protocol::ids::NodeId;
     use crosstap_protocol::messages::Part;
+    use crosstap_timing::MICROSECOND;
 
     use super::*;
     use crate::state::ClusterState;
@@ -284,18 +285,25 @@ mod tests {
     fn tables_give_way_to_a_step_that_outgrows_the_memory_for_slices_and_get_it_back() {
         let tuning = Tuning::with_usable_bytes(160 * MIB);
         let (mut shards, mut cx) =
-            (Shards::new(tuning), Context::for_test(NodeId(0), ClusterState::sample(&[0])));
+            (Shards::new(tuning), Context::for_test(NodeId(0), ClusterState::sample(&[CaptureTime::ZERO])));
         let slice = Bytes::from(vec![0; MIB as usize]);
         let mut table_bytes_after = |steps: std::ops::Range<u64>, taps: TapId| {
-            for (step_start_us, tap) in steps.flat_map(|step| (0..taps).map(move |tap| (step, tap))) {
+            for (step_start_us, tap) in
+                steps.flat_map(|step| (0..taps).map(move |tap| (CaptureTime::from_micros(step), tap)))
+            {
                 let part = Part {
                     shard: ShardId(0),
-                    covers_us: 1,
+                    covers_us: MICROSECOND,
                     gaps: Default::default(),
                     slice: slice.clone(),
                     packets: 0,
                 };
-                shards.route(&mut cx, tap, 0, Data { step_start_us, settled_us: 0, parts: vec![part] });
+                shards.route(
+                    &mut cx,
+                    tap,
+                    0,
+                    Data { step_start_us, settled_us: CaptureTime::ZERO, parts: vec![part] },
+                );
             }
             cx.now += HEARTBEAT_US;
             shards.sync(&mut cx);

@@ -2,7 +2,7 @@
 
 use crosstap_protocol::messages::Report;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{Micros, SteadyTime};
 
 use super::Node;
 use crate::budget::Smallest;
@@ -10,7 +10,7 @@ use crate::settings::Tuning;
 use crate::state::Member;
 
 /// The leader's word outlasts an election, after which shards move.
-const MEMORY_US: u64 = 30 * SECOND;
+const MEMORY_US: Micros = Micros::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct SmallestNode {

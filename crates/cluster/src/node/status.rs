@@ -9,7 +9,7 @@ use crosstap_protocol::admin::{Admin, MaxLag};
 use crosstap_protocol::status::{
     NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus, Totals,
 };
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, SteadyTime};
 
 impl Node {
     pub fn status(&self) -> Status {
@@ -77,8 +77,8 @@ impl Node {
         // This node may hear a tap that the shards of others go on without.
         let is_passed_over = |id: usize, tap: &Tap| {
             let mut lags = reports().flat_map(|report| &report.lags);
-            tap.given_up_us >= committed_us.max(tap.recovered_from_us + 1)
-                && lags.any(|lag| usize::from(lag.tap) == id && lag.give_up_us > 0)
+            tap.given_up_us >= committed_us.max(tap.recovered_from_us + MICROSECOND)
+                && lags.any(|lag| usize::from(lag.tap) == id && lag.give_up_us > CaptureTime::ZERO)
         };
         let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {
             let lag = self.lags.of(id);
@@ -97,8 +97,8 @@ impl Node {
                 lag_us: front_us
                     .zip(lag.watermark_us())
                     .filter(|_| tap.until_us.is_none())
-                    .map(|(front_us, own_us)| front_us.saturating_sub(own_us)),
-                waived_us: (tap.given_up_us > 0 && !tap.retired).then_some(tap.given_up_us),
+                    .map(|(front_us, own_us)| front_us.saturating_since(own_us)),
+                waived_us: (tap.given_up_us > CaptureTime::ZERO && !tap.retired).then_some(tap.given_up_us),
                 gap_us: cluster.gap_us(id as u16),
                 books: lag.last_heartbeat().map(|beat| beat.counters.clone()),
                 spool: lag.last_heartbeat().map(|beat| beat.spool),
@@ -194,7 +194,12 @@ impl Node {
     }
 }
 
-fn tap_state(tap: &Tap, silence_us: u64, watermark_us: Option<u64>, position_us: u64) -> TapState {
+fn tap_state(
+    tap: &Tap,
+    silence_us: Micros,
+    watermark_us: Option<CaptureTime>,
+    position_us: CaptureTime,
+) -> TapState {
     match tap.feed {
         _ if tap.retired => TapState::Retired,
         _ if tap.broken => TapState::Missing,

@@ -7,7 +7,7 @@ use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Heartbeat, Hello, Report, ToNode};
 use crosstap_protocol::seals::Seal;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT_US, Micros, SECOND};
 
 use super::*;
 use crate::budget::tests::cluster_with_chain;
@@ -16,7 +16,7 @@ use crate::state::{Deadline, ObjectRef, OutboxFile, Silence, SinkId};
 use crate::worker::{Dates, Job};
 
 /// The wall clock when the node starts.
-const START_US: u64 = 1_800_000_000 * SECOND;
+const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 fn start(cluster: ClusterState) -> Node {
     let tuning = Tuning {
@@ -36,21 +36,21 @@ fn outputs(node: &mut Node) -> impl Iterator<Item = Output> {
 }
 
 /// The node votes on its own clock and a tap's, which is right.
-fn vote(node: &mut Node, own_behind_us: u64) {
+fn vote(node: &mut Node, own_behind_us: Micros) {
     let now = node.now();
     let sample = |host, behind_us| -> ClockSample {
-        let uptime_us = now.as_micros();
-        let read = Now { steady: now, uptime_us, wall_us: START_US + uptime_us - behind_us };
+        let uptime_us = now.since_zero();
+        let read = Now { steady: now, uptime_us, wall_us: START_US.as_wall() + uptime_us - behind_us };
         HostClock::new(ClockId { host, process: host }, read).sample(read)
     };
     node.clocks.handle_own(sample(99, own_behind_us), now);
     node.clocks.handle_node(NodeId(0), Some(sample(99, own_behind_us)), now);
-    node.clocks.handle_tap(0, Some(sample(0, 0)), now);
+    node.clocks.handle_tap(0, Some(sample(0, Micros::ZERO)), now);
     node.clocks.vote(&node.cx.cluster, now);
 }
 
 /// The tap has sent all up to `watermark_us`, and sealed the last of it `age_us` ago.
-fn hear(node: &mut Node, watermark_us: u64, age_us: u64) {
+fn hear(node: &mut Node, watermark_us: CaptureTime, age_us: Micros) {
     let seals = vec![Seal { ends_us: watermark_us..=watermark_us, age_us }];
     let beat = Heartbeat { watermark_us, seals, ..Heartbeat::default() };
     node.lags.handle_heartbeat(&node.cx.cluster, node.cx.now, 0, beat);
@@ -74,7 +74,7 @@ fn due(node: &mut Node) -> Due {
 
 #[test]
 fn a_welcome_says_how_new_its_list_of_nodes_is() {
-    let mut node = start(ClusterState { version: 77, ..ClusterState::sample(&[0]) });
+    let mut node = start(ClusterState { version: 77, ..ClusterState::sample(&[CaptureTime::ZERO]) });
     let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
     let opened = Input::TapOpened { link: 0, name: "t".into() };
     for input in [opened, Input::FromTap { link: 0, message: ToNode::Hello(hello) }, Input::Tick] {
@@ -95,7 +95,11 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     let file = OutboxFile {
         object: ObjectRef { id: object.id, len: 7, checksum: object.checksum, holders },
         path: "file".into(),
-        deadlines: vec![Deadline { start_us: START_US, silence: Silence::LengthUs(SECOND), records: 1 }],
+        deadlines: vec![Deadline {
+            start_us: START_US.as_wall(),
+            silence: Silence::LengthUs(SECOND),
+            records: 1,
+        }],
     };
     let mut cluster = ClusterState::sample(&[START_US]);
     Arc::make_mut(&mut cluster.members[0]).outbox.insert(object.id, file.into());
@@ -109,25 +113,28 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
         Output::Publish { request, .. } => Some(request),
         _ => None,
     });
-    node.handle(SteadyTime::ZERO, Input::Published { request: request.unwrap(), durable: true, held_us: 0 });
+    node.handle(
+        SteadyTime::ZERO,
+        Input::Published { request: request.unwrap(), durable: true, held_us: Micros::ZERO },
+    );
     let is_reported = |node: &mut Node| {
         node.poll_outbox();
         outputs(node).any(|output| matches!(output, Output::Propose(Command::Advance { .. })))
     };
     node.cx.now += SECOND / 10;
     assert!(!is_reported(&mut node));
-    vote(&mut node, 0);
+    vote(&mut node, Micros::ZERO);
     assert!(is_reported(&mut node));
 }
 
 #[test]
 fn records_come_due_in_a_stall_as_soon_at_a_node_whose_clock_is_behind() {
-    let [right, behind] = [0, 15 * SECOND].map(|own_behind_us| {
+    let [right, behind] = [Micros::ZERO, 15 * SECOND].map(|own_behind_us| {
         let mut node = start(ClusterState::sample(&[START_US]));
         for second in 0..40 {
             let position_us = START_US + second.min(10) * SECOND;
             node.cx.cluster = Arc::new(ClusterState::sample(&[position_us]));
-            (second <= 10).then(|| hear(&mut node, position_us, 0));
+            (second <= 10).then(|| hear(&mut node, position_us, Micros::ZERO));
             vote(&mut node, own_behind_us);
             pass_a_second(&mut node);
         }
@@ -144,7 +151,7 @@ fn a_stall_brings_nothing_due_at_a_node_that_started_in_it() {
     (0..20).for_each(|_| pass_a_second(&mut node));
     hear(&mut node, stand_us, 40 * SECOND);
     node.cx.now += SECOND;
-    hear(&mut node, START_US + 21 * SECOND, 0);
+    hear(&mut node, START_US + 21 * SECOND, Micros::ZERO);
     pass_a_second(&mut node);
     let seen_us = stand_us + 10 * SECOND;
     assert!(node.lags.delay_us(seen_us, node.now()) > 30 * SECOND, "by what it has witnessed, that is due");
@@ -153,16 +160,14 @@ fn a_stall_brings_nothing_due_at_a_node_that_started_in_it() {
 
 #[test]
 fn workers_fit_the_smallest_node_for_a_while_after_the_leader_has_named_it() {
-    let mut node = start(ClusterState::sample(&[0, 0]));
+    let mut node = start(ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]));
     let report = |least_usable_bytes| Input::Report {
         from: NodeId(1),
         report: Report { usable_bytes: 40 << 20, least_usable_bytes, ..Report::default() },
     };
     // The memory that its shards must fit, and what the node tells the others.
     let after = |node: &mut Node, ms: u64, input| {
-        [input, Input::Tick]
-            .into_iter()
-            .for_each(|input| node.handle(SteadyTime::from_micros(ms * 1000), input));
+        [input, Input::Tick].into_iter().for_each(|input| node.handle(SteadyTime::from_millis(ms), input));
         let named = outputs(node).fold(None, |named, output| match output {
             Output::Report(report) => report.least_usable_bytes,
             _ => named,
@@ -211,7 +216,7 @@ fn a_node_without_shards_reports_no_lag_since_it_cannot_renew_it() {
 
 #[test]
 fn shards_get_no_less_room_when_their_node_takes_over_those_of_the_small_one() {
-    let mut node = start(ClusterState::sample(&[0; 8]));
+    let mut node = start(ClusterState::sample(&[CaptureTime::ZERO; 8]));
     let report = Report { least_usable_bytes: Some(40 << 20), ..Report::default() };
     node.handle(SteadyTime::ZERO, Input::Report { from: NodeId(1), report });
     let shard_bytes = |node: &mut Node| {
@@ -246,7 +251,7 @@ fn a_node_asks_for_admission_once_it_has_heard_every_live_tap_and_only_for_its_o
         node.cluster().member(NodeId(0)).admitted
     };
     assert!(!is_admitted(&mut node));
-    hear(&mut node, START_US, 0);
+    hear(&mut node, START_US, Micros::ZERO);
     assert!(is_admitted(&mut node));
 
     let spec = NodeSpec { address: "elsewhere".into(), ..node.cluster().member(NodeId(0)).spec.clone() };

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use crosstap_protocol::messages::Usage;
-use crosstap_timing::{SteadyTime, USAGE_WINDOW_US};
+use crosstap_timing::{Micros, SteadyTime, USAGE_WINDOW_US};
 
 use crate::worker::Effort;
 
@@ -19,18 +19,18 @@ const WINDOWS: usize = 5;
 pub(super) struct Reading {
     pub at: SteadyTime,
     pub effort: Effort,
-    pub link_busy_us: u64,
+    pub link_busy_us: Micros,
 }
 
 pub(super) struct UsageMeter {
-    step_us: u64,
+    step_us: Micros,
     threads: u64,
     /// Where the last windows begin and end, the oldest first.
     edges: VecDeque<Reading>,
 }
 
 impl UsageMeter {
-    pub fn new(step_us: u64, threads: usize) -> UsageMeter {
+    pub fn new(step_us: Micros, threads: usize) -> UsageMeter {
         UsageMeter { step_us, threads: threads as u64, edges: VecDeque::new() }
     }
 
@@ -51,7 +51,7 @@ impl UsageMeter {
 
     /// What so many shards take, if each costs what one has lately.
     pub fn usage(&self, shards: usize) -> Option<Usage> {
-        let percent = |busy_us: fn(&Reading) -> u64| {
+        let percent = |busy_us: fn(&Reading) -> Micros| {
             let windows = self.edges.iter().zip(self.edges.iter().skip(1));
             let mut all = Vec::from_iter(windows.map(|(start, end)| {
                 let analysed_us = (end.effort.steps - start.effort.steps) * self.step_us;
@@ -78,7 +78,7 @@ mod tests {
         let mut meter = UsageMeter::new(2 * SECOND, 2);
         for &(second, steps) in readings {
             let effort = Effort { steps, busy_us: steps * SECOND / 10 };
-            let at = SteadyTime::from_micros(second * SECOND);
+            let at = SteadyTime::from_secs(second);
             meter.read(Reading { at, effort, link_busy_us: effort.busy_us }, 10);
         }
         meter
@@ -100,7 +100,11 @@ mod tests {
         let percents = [0, 1, 1, 1, 2, 2, 2].map(|busy_s| {
             effort = Effort { steps: effort.steps + 1, busy_us: effort.busy_us + busy_s * SECOND };
             meter.read(
-                Reading { at: SteadyTime::from_micros(effort.steps * 2 * SECOND), effort, link_busy_us: 0 },
+                Reading {
+                    at: SteadyTime::ZERO + effort.steps * 2 * SECOND,
+                    effort,
+                    link_busy_us: Micros::ZERO,
+                },
                 1,
             );
             meter.usage(1).map_or(0, |usage| usage.workers_percent)

@@ -12,16 +12,16 @@ use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::{Command, OutboxFile, Publication, SinkId};
 use crosstap_protocol::ids::{CommitId, ObjectId};
-use crosstap_timing::{MILLISECOND, RETRY_US, SteadyTime};
+use crosstap_timing::{Micros, RETRY_US, SteadyTime, WallTime};
 
 /// So many files at most are reported and not yet struck off. Each report is a call to the leader, on a link of its own.
 const MAX_REPORTED: usize = 16;
 
 /// The leader sends every entry to every node. So for each other node, the report of an upload waits this long for a
 /// commit to carry it. With 200 nodes it then needs no entry of its own.
-const REPORT_WAIT_PER_NODE_US: u64 = 10 * MILLISECOND;
+const REPORT_WAIT_PER_NODE_US: Micros = Micros::from_millis(10);
 /// But it goes this long after the file's commit at the latest, before the other holder would upload the file again.
-const LATEST_REPORT_US: u64 = HEAD_START_US - 600 * MILLISECOND;
+const LATEST_REPORT_US: Micros = HEAD_START_US.minus(Micros::from_millis(600));
 
 pub(crate) struct Outbox {
     /// No further file is read while more than half of this many bytes are being read or uploaded.
@@ -57,7 +57,7 @@ enum State {
     /// By `at` the sink had held it for `held_us`.
     Uploaded {
         at: SteadyTime,
-        held_us: u64,
+        held_us: Micros,
     },
     /// From `due` on it is reported, or reported again, in an entry of its own.
     Published {
@@ -121,13 +121,13 @@ impl Outbox {
 
     /// A file is reported as published only once the wall clock is known, since its delay is measured by
     /// that. Recorded traffic has no delay.
-    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<u64>) {
+    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<WallTime>) {
         self.start_uploads(cx, fetcher);
         let mut is_any_due = false;
         for (&id, File { state, seen_at, .. }) in &mut self.files {
             if let State::Uploaded { at, held_us } = *state
                 && let file = outbox_file(cx, id)
-                && let Some(wall_us) = wall_us().or(file.deadlines.is_empty().then_some(0))
+                && let Some(wall_us) = wall_us().or(file.deadlines.is_empty().then_some(WallTime::ZERO))
             {
                 let arrived_us = wall_us.saturating_sub(cx.now - at).saturating_sub(held_us);
                 let Lateness { late_records, worst_delay_us: delay_us } =
@@ -214,7 +214,7 @@ impl Outbox {
         }
     }
 
-    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held_us: u64) {
+    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held_us: Micros) {
         for (&id, File { state, has_failed, .. }) in &mut self.files {
             if let State::Uploading { request, began_at } = *state
                 && request == answered

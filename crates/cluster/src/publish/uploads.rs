@@ -4,24 +4,24 @@
 //! with bytes that never count. So the bytes on their way grow from one file's, as in TCP's slow start, and the
 //! time limit stays well ahead of the time that they have lately taken.
 
-use crosstap_timing::{RETRY_US, SECOND, SteadyTime};
+use crosstap_timing::{MILLISECOND, Micros, RETRY_US, SteadyTime};
 
 const MAX_AT_ONCE: usize = 8;
 
 /// The least time that other holders wait before they upload a file in its first holder's place.
-pub(super) const HEAD_START_US: u64 = 3 * SECOND;
+pub(super) const HEAD_START_US: Micros = Micros::from_secs(3);
 
 /// An upload may take this many times as long as recent ones. The window at most doubles from one round to
 /// the next, and so does an upload's duration.
 const MARGIN: u64 = 4;
 
 /// An upload's duration is remembered for at least this long.
-const MEMORY_US: u64 = 60 * SECOND;
+const MEMORY_US: Micros = Micros::from_secs(60);
 
 /// A hung sink cannot be told from a slow link, so the time limit is capped at this plus
-/// `SLOWEST_US_PER_BYTE` for each byte.
-const MAX_ALLOWANCE_US: u64 = 60 * SECOND;
-const SLOWEST_US_PER_BYTE: u64 = 1000;
+/// `SLOWEST_PER_BYTE` for each byte.
+const MAX_ALLOWANCE_US: Micros = Micros::from_secs(60);
+const SLOWEST_PER_BYTE: Micros = MILLISECOND;
 
 #[derive(Default)]
 pub(super) struct Uploads {
@@ -32,7 +32,7 @@ pub(super) struct Uploads {
     succeeded: RecentMax,
     failed: RecentMax,
     /// Until when a successful upload stands for the present, and how long it took. It does for as long again.
-    slowest: (SteadyTime, u64),
+    slowest: (SteadyTime, Micros),
 }
 
 impl Uploads {
@@ -43,15 +43,15 @@ impl Uploads {
     }
 
     /// How long an upload may take, unless the sink's own time limit is longer.
-    pub fn allowance_us(&self, now: SteadyTime, bytes: u64) -> u64 {
+    pub fn allowance_us(&self, now: SteadyTime, bytes: u64) -> Micros {
         let wanted_us = (MARGIN * self.succeeded.get(now)).max(2 * self.failed.get(now));
-        wanted_us.min(MAX_ALLOWANCE_US + bytes * SLOWEST_US_PER_BYTE)
+        wanted_us.min(MAX_ALLOWANCE_US + bytes * SLOWEST_PER_BYTE)
     }
 
     /// How long to leave a file to its first holder. While this node's uploads are slow, that one's may be too.
-    pub fn head_start_us(&self, now: SteadyTime) -> u64 {
+    pub fn head_start_us(&self, now: SteadyTime) -> Micros {
         let (until, duration_us) = self.slowest;
-        HEAD_START_US.max(if now < until { MARGIN * duration_us } else { 0 })
+        HEAD_START_US.max(if now < until { MARGIN * duration_us } else { Micros::ZERO })
     }
 
     pub fn handle_end(&mut self, now: SteadyTime, began_at: SteadyTime, bytes: u64, durable: bool) {
@@ -71,25 +71,26 @@ impl Uploads {
 #[derive(Default)]
 struct RecentMax {
     /// Periods with their longest durations, by the period's parity.
-    periods: [(u64, u64); 2],
+    periods: [(u64, Micros); 2],
 }
 
 impl RecentMax {
-    fn add(&mut self, now: SteadyTime, duration_us: u64) {
-        let period = now.as_micros() / MEMORY_US;
+    fn add(&mut self, now: SteadyTime, duration_us: Micros) {
+        let period = now.since_zero() / MEMORY_US;
         let slot = &mut self.periods[(period % 2) as usize];
         *slot = (period, duration_us).max(*slot);
     }
 
-    fn get(&self, now: SteadyTime) -> u64 {
-        let recent = self.periods.iter().filter(|(period, _)| period + 1 >= now.as_micros() / MEMORY_US);
-        recent.map(|&(_, duration_us)| duration_us).max().unwrap_or(0)
+    fn get(&self, now: SteadyTime) -> Micros {
+        let recent = self.periods.iter().filter(|(period, _)| period + 1 >= now.since_zero() / MEMORY_US);
+        recent.map(|&(_, duration_us)| duration_us).max().unwrap_or(Micros::ZERO)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crosstap_timing::SECOND;
 
     const START: SteadyTime = SteadyTime::ZERO;
 
@@ -118,7 +119,7 @@ mod tests {
         let limits = |second: u64| {
             (uploads.allowance_us(START + second * SECOND, 0), uploads.head_start_us(START + second * SECOND))
         };
-        assert_eq!([limits(63), limits(120)], [(20 * SECOND, 20 * SECOND), (0, HEAD_START_US)]);
+        assert_eq!([limits(63), limits(120)], [(20 * SECOND, 20 * SECOND), (Micros::ZERO, HEAD_START_US)]);
         assert_eq!([limits(64), limits(119)], [(20 * SECOND, HEAD_START_US); 2], "the sink is fast again");
     }
 

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{Admin, AdminCommand};
+use crosstap_timing::MICROSECOND;
 
 use super::*;
 use crate::copies::rule::{CopyRule, holders_where};
 
 /// What a shard's open connections did in this time before its position may be in no summary yet.
-const UNBOOKED_US: u64 = 20 * crosstap_timing::SECOND;
+const UNBOOKED_US: Micros = Micros::from_secs(20);
 
 impl ClusterState {
     /// Why `admin` would be refused, in words for the operator.
@@ -167,8 +168,8 @@ impl ClusterState {
     fn abandon_shard(&mut self, id: ShardId) {
         let Shard { owner, position_us, ref chain, .. } = *self.shard(id);
         if chain.last().is_some_and(|delta| delta.open_connections > 0) {
-            let minutes =
-                minute_of(position_us.saturating_sub(UNBOOKED_US))..=minute_of(position_us.saturating_sub(1));
+            let minutes = minute_of(position_us.saturating_sub(UNBOOKED_US))
+                ..=minute_of(position_us.saturating_sub(MICROSECOND));
             self.abandoned_minutes.extend(minutes);
         }
         self.shard_mut(id).chain.clear();
@@ -226,8 +227,8 @@ impl ClusterState {
                     until_us: None,
                     declared_version,
                     changed_version: declared_version,
-                    given_up_us: 0,
-                    recovered_from_us: 0,
+                    given_up_us: CaptureTime::ZERO,
+                    recovered_from_us: CaptureTime::ZERO,
                     broken: false,
                     missing_from_us: None,
                     retired: false,
@@ -244,7 +245,7 @@ impl ClusterState {
     fn reset_time(&mut self, specs: &[TapSpec]) {
         for id in (0..self.layout.shards).map(ShardId) {
             let shard = self.shard_mut(id);
-            (shard.position_us, shard.chain) = (0, Vec::new());
+            (shard.position_us, shard.chain) = (CaptureTime::ZERO, Vec::new());
         }
         self.stopped.clear();
         self.settings.reset_time();
@@ -253,19 +254,19 @@ impl ClusterState {
         let version = self.version;
         for id in 0..self.taps.len() as TapId {
             let tap = self.changed_tap_mut(id);
-            tap.reopen(0, version);
-            tap.until_us = Some(0);
+            tap.reopen(CaptureTime::ZERO, version);
+            tap.until_us = Some(CaptureTime::ZERO);
         }
         self.add_taps(specs.to_vec());
     }
 
     /// The date moves no shard on, so it cannot have another tap's packets refused.
-    fn retire_tap_at(&mut self, name: &str, at_us: u64) {
+    fn retire_tap_at(&mut self, name: &str, at_us: CaptureTime) {
         let Some(id) = self.tap_named(name).filter(|&id| !self.taps[usize::from(id)].retired) else { return };
         let tap = &self.taps[usize::from(id)];
-        let end_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(u64::MAX);
+        let end_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
         // One that was never fed had no part in the run.
-        let missing_until_us = if tap.feed.is_some() { at_us.min(end_us) } else { 0 };
+        let missing_until_us = if tap.feed.is_some() { at_us.min(end_us) } else { CaptureTime::ZERO };
         self.retire_tap(name);
         let tap = self.tap_mut(id);
         tap.given_up_us = tap.given_up_us.max(missing_until_us);

@@ -7,13 +7,12 @@ use crosstap_packet::TapId;
 use crosstap_protocol::ids::{CommitId, Content};
 
 use super::*;
-use crosstap_timing::SECOND;
 
 /// How far above the committed positions a new feed or timeout starts while taps are feeding, to clear what is
 /// analysed but not yet committed.
-const UNCOMMITTED_MARGIN_US: u64 = 5 * SECOND;
+const UNCOMMITTED_MARGIN_US: Micros = Micros::from_secs(5);
 /// The same for a tap that is added, whose packets are refused until then. With the default batch, the margin above is rounded up to 6 s.
-const ADDED_TAP_MARGIN_US: u64 = 4 * SECOND;
+const ADDED_TAP_MARGIN_US: Micros = Micros::from_secs(4);
 
 impl ClusterState {
     pub fn apply(&mut self, command: &Command) {
@@ -171,7 +170,7 @@ impl ClusterState {
         let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.state_version);
         let unknown_timeouts_us = self.settings.unknown_from_us(commit.state_version);
         let limit_us =
-            unknown_taps.map(|tap| tap.from_us).chain(unknown_timeouts_us).min().unwrap_or(u64::MAX);
+            unknown_taps.map(|tap| tap.from_us).chain(unknown_timeouts_us).min().unwrap_or(CaptureTime::MAX);
         commit.released.iter().all(|&shard| owns(shard))
             && commit.shards.iter().all(|part| {
                 owns(part.shard)
@@ -311,7 +310,7 @@ impl ClusterState {
         if tap.retired || tap.is_over(self.lowest_position_us()) {
             return;
         }
-        let until_us = tap.until_us.unwrap_or(u64::MAX).min(self.highest_position_us());
+        let until_us = tap.until_us.unwrap_or(CaptureTime::MAX).min(self.highest_position_us());
         let tap = self.changed_tap_mut(id);
         (tap.until_us, tap.given_up_us, tap.broken, tap.missing_from_us) =
             (Some(until_us), until_us, true, None);
@@ -346,18 +345,18 @@ impl ClusterState {
     }
 
     /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.
-    pub(super) fn uncommitted_time_us(&self) -> u64 {
+    pub(super) fn uncommitted_time_us(&self) -> CaptureTime {
         self.past_committed_us(UNCOMMITTED_MARGIN_US)
     }
 
     /// Such a time for a tap that is added.
-    pub(super) fn added_tap_start_us(&self) -> u64 {
+    pub(super) fn added_tap_start_us(&self) -> CaptureTime {
         self.past_committed_us(ADDED_TAP_MARGIN_US)
     }
 
-    fn past_committed_us(&self, margin_us: u64) -> u64 {
+    fn past_committed_us(&self, margin_us: Micros) -> CaptureTime {
         let highest_us = self.highest_position_us();
-        if self.has_live_tap() && highest_us > 0 {
+        if self.has_live_tap() && highest_us > CaptureTime::ZERO {
             self.layout.ceil(highest_us + margin_us)
         } else {
             highest_us

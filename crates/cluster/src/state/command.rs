@@ -12,6 +12,7 @@ use crosstap_protocol::admin::AdminCommand;
 use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
 use crosstap_protocol::spans::Spans;
 use crosstap_protocol::status::Totals;
+use crosstap_timing::{CaptureTime, Micros};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
@@ -85,7 +86,7 @@ pub struct Publication {
     pub sink: SinkId,
     pub file: ObjectId,
     /// These two are as in [`Totals`].
-    pub delay_us: u64,
+    pub delay_us: Micros,
     pub late_records: u64,
 }
 
@@ -130,7 +131,7 @@ pub enum TapChange {
     /// A feed has reached the end of its input.
     Finish { feed: u64, end: FeedEnd },
     /// The leader gives up waiting for a tap's slices before this time.
-    GiveUp { before_us: u64 },
+    GiveUp { before_us: CaptureTime },
     /// A new feed takes the tap over, and recordings stay apart from live taps: a recorded feed is void while any
     /// live one is unfinished, and a live feed turns away every recording that the shards still wait for.
     Admit { feed: u64, live: bool },

@@ -8,20 +8,21 @@ use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_protocol::spans::Spans;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MissedTime {
-    total_us: u64,
+    total_us: Micros,
     /// The part of it that a shard may still report again.
     recent: Spans,
 }
 
 impl MissedTime {
-    fn add(&mut self, gap: Range<u64>) {
-        let known_us: u64 = self.recent.within(gap.clone()).map(|span| span.end - span.start).sum();
+    fn add(&mut self, gap: Range<CaptureTime>) {
+        let known_us: Micros = self.recent.within(gap.clone()).map(|span| span.end - span.start).sum();
         self.total_us = self.total_us.saturating_add(gap.end - gap.start - known_us);
         self.recent.insert(gap);
     }
@@ -30,9 +31,10 @@ impl MissedTime {
 impl ClusterState {
     /// The capture time in which any shard lacks some of the tap's packets. Releases up to 0.6.0 kept only a sum, so
     /// their share is the mean over the shards.
-    pub fn gap_us(&self, tap: TapId) -> u64 {
-        let earlier_us = self.gaps_us.get(&tap).map_or(0, |sum_us| sum_us / u64::from(self.layout.shards));
-        earlier_us.saturating_add(self.missed.get(&tap).map_or(0, |missed| missed.total_us))
+    pub fn gap_us(&self, tap: TapId) -> Micros {
+        let earlier_us =
+            self.gaps_us.get(&tap).map_or(Micros::ZERO, |&sum_us| sum_us / u64::from(self.layout.shards));
+        earlier_us.saturating_add(self.missed.get(&tap).map_or(Micros::ZERO, |missed| missed.total_us))
     }
 
     /// Takes a commit's gaps, before its shards move on.
@@ -41,11 +43,11 @@ impl ClusterState {
             return;
         }
         // Time beyond every shard is left from before a reset.
-        let open_us = self.lowest_position_us()..self.highest_position_us().saturating_add(1);
+        let open_us = self.lowest_position_us()..self.highest_position_us().saturating_add(MICROSECOND);
         for (&tap, gaps) in gaps {
             let missed = self.missed.entry(tap).or_default();
             missed.recent = missed.recent.clipped(open_us.clone());
-            gaps.within(0..u64::MAX).for_each(|gap| missed.add(gap));
+            gaps.within(CaptureTime::ZERO..CaptureTime::MAX).for_each(|gap| missed.add(gap));
         }
     }
 }
@@ -58,17 +60,22 @@ mod tests {
 
     #[test]
     fn time_counts_once_whether_one_shard_lacks_it_or_all_do() {
-        let mut cluster = ClusterState::sample(&[0; 4]);
-        cluster.gaps_us.insert(0, 4000);
-        let mut commit = |shard, gap, position_us| {
+        let mut cluster = ClusterState::sample(&[CaptureTime::ZERO; 4]);
+        cluster.gaps_us.insert(0, Micros::from_micros(4000));
+        let at = CaptureTime::from_micros;
+        let mut commit = |shard, gap: Range<u64>, position_us| {
             let mut spans = Spans::default();
-            spans.insert(gap);
+            spans.insert(at(gap.start)..at(gap.end));
             cluster.add_missed(&BTreeMap::from([(0, spans)]));
-            cluster.shard_mut(ShardId(shard)).position_us = position_us;
-            cluster.gap_us(0) - 1000
+            cluster.shard_mut(ShardId(shard)).position_us = at(position_us);
+            cluster.gap_us(0).as_micros() - 1000
         };
         assert_eq!([commit(0, 10..20, 30), commit(1, 15..40, 50), commit(2, 10..20, 30)], [10, 30, 30]);
         assert_eq!([commit(3, 5..12, 60), commit(0, 30..45, 50)], [35, 40]);
-        assert_eq!(cluster.missed[&0].recent.within(0..99).next(), Some(30..45), "older time is forgotten");
+        assert_eq!(
+            cluster.missed[&0].recent.within(at(0)..at(99)).next(),
+            Some(at(30)..at(45)),
+            "older time is forgotten"
+        );
     }
 }

@@ -32,6 +32,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
 use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
+use crosstap_timing::{CaptureTime, Micros};
 pub use gaps::MissedTime;
 pub use objects::{Deadline, Delta, ObjectRef, OutboxFile, Silence};
 pub use pause::Pause;
@@ -61,7 +62,7 @@ pub struct ClusterState {
     pub shards: Vec<Arc<Shard>>,
     pub totals: Totals,
     /// For each tap that has had gaps, their length summed over all shards. Only commits of earlier releases add to it.
-    pub gaps_us: BTreeMap<TapId, u64>,
+    pub gaps_us: BTreeMap<TapId, Micros>,
     pub admin_log: Arc<AdminLog>,
     pub stopped: BTreeMap<ShardId, Stop>,
     /// For each tap that has had gaps in this release.
@@ -102,7 +103,7 @@ pub struct Shard {
     /// Asks the owner to hand the shard over at its next commit.
     pub moving_to: Option<NodeId>,
     /// All capture time before this is analysed and committed.
-    pub position_us: u64,
+    pub position_us: CaptureTime,
     /// The deltas that make up the shard's state, oldest first. Empty at a position above zero if an
     /// operator has given the state up.
     pub chain: Vec<Delta>,
@@ -173,12 +174,12 @@ impl ClusterState {
     }
 
     /// The committed position of the shard that is furthest behind.
-    pub fn lowest_position_us(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.position_us).min().unwrap_or(0)
+    pub fn lowest_position_us(&self) -> CaptureTime {
+        self.shards.iter().map(|shard| shard.position_us).min().unwrap_or(CaptureTime::ZERO)
     }
 
-    pub fn highest_position_us(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.position_us).max().unwrap_or(0)
+    pub fn highest_position_us(&self) -> CaptureTime {
+        self.shards.iter().map(|shard| shard.position_us).max().unwrap_or(CaptureTime::ZERO)
     }
 
     /// Whether every tap has ended, so that no delta will be replaced.

@@ -2,6 +2,7 @@
 
 use crosstap_conntrack::Schedule;
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey};
+use crosstap_timing::{CaptureTime, Micros, WallTime};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -25,7 +26,7 @@ impl ObjectRef {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
     pub object: ObjectRef,
-    pub position_us: u64,
+    pub position_us: CaptureTime,
     pub open_connections: u64,
 }
 
@@ -42,7 +43,7 @@ pub struct OutboxFile {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deadline {
     /// On the wall clock.
-    pub start_us: u64,
+    pub start_us: WallTime,
     pub silence: Silence,
     pub records: u64,
 }
@@ -52,13 +53,13 @@ pub struct Deadline {
 pub enum Silence {
     /// It began at this capture time. An evicted record is committed before it ends, so a new timeout can still change
     /// its length.
-    SinceUs(u64),
+    SinceUs(CaptureTime),
     /// Releases up to 0.6.0 stored only its length.
-    LengthUs(u64),
+    LengthUs(Micros),
 }
 
 impl Silence {
-    pub fn length_us(self, schedule: &Schedule) -> u64 {
+    pub fn length_us(self, schedule: &Schedule) -> Micros {
         match self {
             Silence::SinceUs(since_us) => schedule.deadline_us(since_us) - since_us,
             Silence::LengthUs(length_us) => length_us,

@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
 use crosstap_protocol::ids::ShardId;
+use crosstap_timing::CaptureTime;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pause {
     pub shards: u16,
     /// The committed position when the first of them was paused.
-    pub since_us: u64,
+    pub since_us: CaptureTime,
     /// The state version at which their number was last set.
     pub changed_version: u64,
 }
@@ -45,10 +46,10 @@ mod tests {
 
     #[test]
     fn a_late_copy_of_a_pause_does_not_undo_the_return() {
-        let mut cluster = ClusterState::sample(&[7; 4]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::from_micros(7); 4]);
         let pause = Command::Pause { changed_version: 0, shards: 3 };
         cluster.apply(&pause);
-        assert_eq!((cluster.unpaused_shards(), cluster.pause.since_us), (1, 7));
+        assert_eq!((cluster.unpaused_shards(), cluster.pause.since_us), (1, CaptureTime::from_micros(7)));
         cluster.apply(&Command::Pause { changed_version: cluster.pause.changed_version, shards: 0 });
         cluster.apply(&pause);
         assert_eq!(cluster.unpaused_shards(), 4);
@@ -56,9 +57,10 @@ mod tests {
 
     #[test]
     fn no_shard_is_paused_once_the_live_feeds_have_ended() {
-        let mut cluster = ClusterState::sample(&[7; 4]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::from_micros(7); 4]);
         cluster.apply(&Command::Pause { changed_version: 0, shards: 3 });
-        (0..cluster.taps.len() as u16).for_each(|tap| cluster.tap_mut(tap).until_us = Some(9));
+        (0..cluster.taps.len() as u16)
+            .for_each(|tap| cluster.tap_mut(tap).until_us = Some(CaptureTime::from_micros(9)));
         assert!(!cluster.is_paused(ShardId(3)));
     }
 }

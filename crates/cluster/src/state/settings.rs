@@ -2,6 +2,7 @@
 
 use crosstap_conntrack::{Period, Schedule};
 use crosstap_protocol::admin::{MaxLag, SettingsChange};
+use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
@@ -11,7 +12,7 @@ pub struct Settings {
     /// Old periods stay, since they decide which gaps can have touched a connection that began in them.
     pub schedule: Schedule,
     /// For each change of the schedule: the state version that made it, and the capture time that it is from.
-    changes: Vec<(u64, u64)>,
+    changes: Vec<(u64, CaptureTime)>,
     /// What the operator has set. For the rest, the configuration files count.
     pub set: SettingsChange,
 }
@@ -22,7 +23,7 @@ impl Settings {
     }
 
     /// `configured_us` is the value in the node's own file.
-    pub fn max_lag_us(&self, configured_us: u64) -> u64 {
+    pub fn max_lag_us(&self, configured_us: Micros) -> Micros {
         match self.set.max_lag {
             Some(MaxLag::Micros(max_lag_us)) => max_lag_us,
             Some(MaxLag::FromFile) | None => configured_us,
@@ -30,13 +31,13 @@ impl Settings {
     }
 
     /// The capture times from which a node that knew only `state_version` would analyse by the wrong timeouts.
-    pub(super) fn unknown_from_us(&self, state_version: u64) -> impl Iterator<Item = u64> {
+    pub(super) fn unknown_from_us(&self, state_version: u64) -> impl Iterator<Item = CaptureTime> {
         self.changes.iter().filter(move |&&(version, _)| version > state_version).map(|&(_, from_us)| from_us)
     }
 
     /// When capture time starts over, the latest timeouts hold from its start.
     pub(super) fn reset_time(&mut self) {
-        self.schedule.change(Period { from_us: 0, ..self.schedule.latest() });
+        self.schedule.change(Period { from_us: CaptureTime::ZERO, ..self.schedule.latest() });
         self.changes.clear();
     }
 }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
 use crosstap_protocol::ids::ShardId;
+use crosstap_timing::CaptureTime;
 
 /// A panic, as the shard's owner reports it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,7 +21,7 @@ pub struct ShardFailure {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stop {
     /// The capture time from which its slices are refused.
-    pub since_us: u64,
+    pub since_us: CaptureTime,
     /// The message of the latest panic.
     pub reason: String,
     /// Set once it is [`ShardMode::Frozen`]: how many deltas at the start of its chain hold its connections.
@@ -77,7 +78,7 @@ mod tests {
 
     #[test]
     fn a_copy_of_a_failure_neither_freezes_the_shard_nor_undoes_its_resumption() {
-        let mut cluster = ClusterState::sample(&[0, 0]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]);
         let failure = |cluster: &ClusterState| {
             Command::Stop(vec![ShardFailure {
                 shard: ShardId(1),

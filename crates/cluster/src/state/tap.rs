@@ -2,6 +2,7 @@
 
 use crosstap_protocol::admin::TapSpec;
 use crosstap_slice::CaptureSpan;
+use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
 use crate::settings::Layout;
@@ -12,22 +13,22 @@ const FENCED_FEEDS_KEPT: usize = 8;
 pub struct Tap {
     pub spec: TapSpec,
     /// Shards wait for this tap in `from_us..until_us`.
-    pub from_us: u64,
-    pub until_us: Option<u64>,
+    pub from_us: CaptureTime,
+    pub until_us: Option<CaptureTime>,
     /// The state version that set `from_us`.
     pub declared_version: u64,
     /// The state version at which it was last declared or retired, or a feed began or ended.
     pub changed_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap. For a retired tap it is
     /// the time of the order, which `until_us` precedes by as much as the commits trailed.
-    pub given_up_us: u64,
+    pub given_up_us: CaptureTime,
     /// What that was when its feed was registered. A new agent is back, even to a node that has never heard it.
-    pub recovered_from_us: u64,
+    pub recovered_from_us: CaptureTime,
     /// Whether its input broke off, so that it counts as missing after `until_us`.
     pub broken: bool,
     /// Its capture ended within a gap. From this time on it counts as missing, for as long
     /// as a recorded tap goes on that ran beside it. Also see [`is_expected`](Tap::is_expected).
-    pub missing_from_us: Option<u64>,
+    pub missing_from_us: Option<CaptureTime>,
     pub retired: bool,
     /// The feed that is registered now.
     pub feed: Option<Feed>,
@@ -51,10 +52,10 @@ pub struct Feed {
 
 impl Tap {
     /// Declares a tap that is over anew, with no feed yet.
-    pub(super) fn reopen(&mut self, from_us: u64, version: u64) {
+    pub(super) fn reopen(&mut self, from_us: CaptureTime, version: u64) {
         (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        (self.given_up_us, self.broken, self.missing_from_us) = (0, false, None);
-        self.recovered_from_us = 0;
+        (self.given_up_us, self.broken, self.missing_from_us) = (CaptureTime::ZERO, false, None);
+        self.recovered_from_us = CaptureTime::ZERO;
         self.fence_feed();
     }
 
@@ -82,7 +83,7 @@ impl Tap {
     }
 
     /// Whether every shard is past the tap's end, given the lowest committed position.
-    pub fn is_over(&self, lowest_position_us: u64) -> bool {
+    pub fn is_over(&self, lowest_position_us: CaptureTime) -> bool {
         self.until_us.is_some_and(|until_us| until_us <= lowest_position_us.max(self.from_us))
     }
 }

@@ -3,12 +3,15 @@ use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome};
 use crosstap_tcp::Rules;
 use crosstap_timing::SECOND;
 
-pub(crate) const RULES: Rules =
-    Rules { idle_timeout_us: 18 * SECOND, resume_window_us: 600 * SECOND, max_skew_us: 0 };
+pub(crate) const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::ZERO,
+};
 
 impl ClusterState {
     /// One live tap, and two nodes with a shard at each of `positions_us`: the first half on the first node.
-    pub(crate) fn sample(positions_us: &[u64]) -> ClusterState {
+    pub(crate) fn sample(positions_us: &[CaptureTime]) -> ClusterState {
         let shards = positions_us.len() as u16;
         let layout = Layout { shards, step_us: SECOND };
         let node = |name: &str| NodeSpec {
@@ -54,55 +57,63 @@ fn tap() -> TapSpec {
 
 #[test]
 fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
-    let mut cluster = ClusterState::sample(&[10 * SECOND, 12 * SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(10), CaptureTime::from_secs(12)]);
     cluster.administer_now(Admin::RetireTap("t".into()));
     let add = Admin::AddTaps(vec![tap()]);
     assert!(cluster.refusal_reason(&add).is_some(), "a shard has yet to reach the tap's end");
 
-    cluster.shard_mut(ShardId(0)).position_us = 12 * SECOND;
+    cluster.shard_mut(ShardId(0)).position_us = CaptureTime::from_secs(12);
     cluster.administer_now(add);
     let tap = &cluster.taps[0];
-    assert_eq!((tap.retired, tap.from_us, tap.until_us), (false, 12 * SECOND, None));
+    assert_eq!((tap.retired, tap.from_us, tap.until_us), (false, CaptureTime::from_secs(12), None));
 }
 
 #[test]
 fn an_added_tap_starts_two_default_batches_past_the_commits_and_three_in_an_old_log() {
-    let mut cluster = ClusterState::sample(&[10 * SECOND, 12 * SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(10), CaptureTime::from_secs(12)]);
     cluster.layout.step_us = crosstap_timing::DEFAULT_BATCH_US;
     let mut old = v2::ClusterState::from(&cluster);
     let add = cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
     old.apply(&super::v2::Command::Admin(add));
-    assert_eq!([cluster, old.upgrade()].map(|state| state.taps[1].from_us), [16 * SECOND, 18 * SECOND]);
+    assert_eq!(
+        [cluster, old.upgrade()].map(|state| state.taps[1].from_us),
+        [16, 18].map(CaptureTime::from_secs)
+    );
 }
 
 #[test]
 fn a_retirement_in_the_log_of_release_0_5_0_does_what_it_did() {
-    let mut stored = StoredState::V2(Box::new((&ClusterState::sample(&[10 * SECOND, 12 * SECOND])).into()));
+    let mut stored = StoredState::V2(Box::new(
+        (&ClusterState::sample(&[CaptureTime::from_secs(10), CaptureTime::from_secs(12)])).into(),
+    ));
     stored.apply(&crosstap_protocol::messages::decode(&[1, 6, 0, 7, 4, 1, b't']).unwrap());
     let tap = &stored.current().taps[0];
-    assert_eq!((tap.retired, tap.until_us, tap.given_up_us), (true, Some(12 * SECOND), 12 * SECOND));
+    assert_eq!(
+        (tap.retired, tap.until_us, tap.given_up_us),
+        (true, Some(CaptureTime::from_secs(12)), CaptureTime::from_secs(12))
+    );
 }
 
 #[test]
 fn a_retirements_date_counts_once_and_only_for_time_that_a_feed_owed() {
     let given_up_s = |edit: fn(&mut Tap)| {
-        let mut cluster = ClusterState::sample(&[10 * SECOND, 12 * SECOND]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(10), CaptureTime::from_secs(12)]);
         edit(cluster.tap_mut(0));
-        for at_us in [30 * SECOND, 40 * SECOND] {
+        for at_us in [30, 40].map(CaptureTime::from_secs) {
             cluster.administer_now(Admin::RetireTapAt { name: "t".into(), at_us });
         }
-        assert_eq!(cluster.taps[0].until_us, Some(12 * SECOND));
-        cluster.taps[0].given_up_us / SECOND
+        assert_eq!(cluster.taps[0].until_us, Some(CaptureTime::from_secs(12)));
+        cluster.taps[0].given_up_us.since_zero().as_secs()
     };
     assert_eq!(given_up_s(|_| {}), 30);
-    assert_eq!(given_up_s(|tap| tap.until_us = Some(20 * SECOND)), 20);
-    assert_eq!(given_up_s(|tap| (tap.until_us, tap.broken) = (Some(20 * SECOND), true)), 30);
+    assert_eq!(given_up_s(|tap| tap.until_us = Some(CaptureTime::from_secs(20))), 20);
+    assert_eq!(given_up_s(|tap| (tap.until_us, tap.broken) = (Some(CaptureTime::from_secs(20)), true)), 30);
     assert_eq!(given_up_s(|tap| tap.feed = None), 12);
 }
 
 #[test]
 fn a_copy_of_an_admin_command_does_not_undo_a_later_one() {
-    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
     let node = cluster.member(NodeId(1)).spec.clone();
     let moved = NodeSpec { address: "elsewhere".into(), ..node.clone() };
     let pairs = [
@@ -123,7 +134,7 @@ fn a_copy_of_an_admin_command_does_not_undo_a_later_one() {
 
 #[test]
 fn a_refused_admin_command_stays_refused() {
-    let mut cluster = ClusterState::sample(&[0, 0]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]);
     let early = cluster.administer_now(Admin::RetireTap("u".into()));
     cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
     assert_eq!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused("there is no tap u".into())));
@@ -132,7 +143,7 @@ fn a_refused_admin_command_stays_refused() {
 
 #[test]
 fn the_sender_of_an_overtaken_admin_command_can_tell_until_the_log_forgets() {
-    let mut cluster = ClusterState::sample(&[0, 0]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]);
     let slow = AdminCommand { sequence: 0, id: u64::MAX, change: Admin::RetireTap("t".into()) };
     assert_eq!(cluster.admin_log.outcome(&slow), None);
     cluster.administer_now(Admin::AddTaps(vec![tap()]));
@@ -147,7 +158,7 @@ fn the_sender_of_an_overtaken_admin_command_can_tell_until_the_log_forgets() {
 
 #[test]
 fn a_copy_of_an_earlier_boot_does_not_fence_the_running_node() {
-    let mut cluster = ClusterState::sample(&[0, 0]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]);
     let first = Command::Boot { node: NodeId(0), epoch: 0, nonce: 11 };
     cluster.apply(&first);
     cluster.apply(&Command::Boot { node: NodeId(0), epoch: 1, nonce: 22 });
@@ -158,7 +169,7 @@ fn a_copy_of_an_earlier_boot_does_not_fence_the_running_node() {
 #[test]
 fn a_delayed_registration_does_not_oust_a_later_agent() {
     let register = |feed| TapChange::Register { feed, live: true };
-    let mut cluster = ClusterState::sample(&[0, 0]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]);
     let never_applied = cluster.clone().change_tap_now(0, register(2));
     let applied = cluster.change_tap_now(0, register(3));
     (4..20).for_each(|feed| drop(cluster.change_tap_now(0, register(feed))));
@@ -169,8 +180,8 @@ fn a_delayed_registration_does_not_oust_a_later_agent() {
 
 #[test]
 fn a_copy_of_a_give_up_does_not_outlive_the_taps_retirement() {
-    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
-    let give_up = cluster.change_tap_now(0, TapChange::GiveUp { before_us: 9 * SECOND });
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
+    let give_up = cluster.change_tap_now(0, TapChange::GiveUp { before_us: CaptureTime::from_secs(9) });
     cluster.administer_now(Admin::RetireTap("t".into()));
     cluster.administer_now(Admin::AddTaps(vec![tap()]));
     cluster.assert_ignores(give_up);
@@ -178,25 +189,28 @@ fn a_copy_of_a_give_up_does_not_outlive_the_taps_retirement() {
 
 #[test]
 fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
-    let mut cluster = ClusterState::sample(&[9000 * SECOND; 2]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(9000); 2]);
     cluster.apply(&Command::Boot { node: NodeId(0), epoch: 0, nonce: 1 });
-    cluster.change_tap_now(0, TapChange::GiveUp { before_us: 9001 * SECOND });
+    cluster.change_tap_now(0, TapChange::GiveUp { before_us: CaptureTime::from_secs(9001) });
     let early = cluster.administer_now(Admin::ResetTime(vec![tap()]));
     assert!(matches!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused(_))));
 
     cluster.administer_now(Admin::RetireTap("t".into()));
     cluster.administer_now(Admin::ResetTime(vec![tap()]));
     let tap = &cluster.taps[0];
-    assert_eq!((tap.retired, tap.from_us, tap.until_us, tap.given_up_us), (false, 0, None, 0));
+    assert_eq!(
+        (tap.retired, tap.from_us, tap.until_us, tap.given_up_us),
+        (false, CaptureTime::ZERO, None, CaptureTime::ZERO)
+    );
     assert_eq!(
         (cluster.highest_position_us(), cluster.member(NodeId(0)).up, &tap.fenced[..]),
-        (0, false, &[1][..])
+        (CaptureTime::ZERO, false, &[1][..])
     );
 }
 
 #[test]
 fn a_recording_changes_nothing_while_a_live_tap_is_unfinished() {
-    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
     cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
     for id in 0..2 {
         let changes = vec![(id, TapChange::Admit { feed: 2, live: false })];
@@ -209,10 +223,13 @@ fn a_recording_changes_nothing_while_a_live_tap_is_unfinished() {
 
 #[test]
 fn a_live_feed_ends_the_wait_for_a_recording_that_announced_its_end_and_never_sent_the_rest() {
-    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
     cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
-    let end =
-        crosstap_protocol::messages::FeedEnd { until_us: 9 * SECOND, broken: false, missing_from_us: None };
+    let end = crosstap_protocol::messages::FeedEnd {
+        until_us: CaptureTime::from_secs(9),
+        broken: false,
+        missing_from_us: None,
+    };
     cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
     (0..2).for_each(|_| drop(cluster.change_tap_now(0, TapChange::Admit { feed: 3, live: true })));
     assert_eq!(cluster.taps[0].feed, Some(Feed { id: 3, live: true, took_over: true }));
@@ -220,9 +237,13 @@ fn a_live_feed_ends_the_wait_for_a_recording_that_announced_its_end_and_never_se
 
 #[test]
 fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
-    let end = crosstap_protocol::messages::FeedEnd { until_us: SECOND, broken: false, missing_from_us: None };
+    let end = crosstap_protocol::messages::FeedEnd {
+        until_us: CaptureTime::from_secs(1),
+        broken: false,
+        missing_from_us: None,
+    };
     for live in [false, true] {
-        let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+        let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
         cluster.change_tap_now(0, TapChange::Finish { feed: cluster.taps[0].feed.unwrap().id, end });
         let finished = cluster.taps[0].clone();
         cluster.taps = vec![finished.clone(), finished.clone(), Tap { retired: true, ..finished }].into();
@@ -243,10 +264,14 @@ fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
 
 #[test]
 fn a_run_expects_the_others_after_a_truncated_or_refused_file_and_misses_those_that_it_skips() {
-    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
     cluster.taps = vec![cluster.taps[0].clone(); 2].into();
     let finish = |cluster: &mut ClusterState, id: TapId, broken| {
-        let end = crosstap_protocol::messages::FeedEnd { until_us: SECOND, broken, missing_from_us: None };
+        let end = crosstap_protocol::messages::FeedEnd {
+            until_us: CaptureTime::from_secs(1),
+            broken,
+            missing_from_us: None,
+        };
         let feed = cluster.taps[usize::from(id)].feed.unwrap().id;
         cluster.change_tap_now(id, TapChange::Finish { feed, end });
     };
@@ -267,10 +292,13 @@ fn a_run_expects_the_others_after_a_truncated_or_refused_file_and_misses_those_t
 
 #[test]
 fn a_recording_waits_for_the_rest_of_its_predecessor_only_while_that_has_an_agent() {
-    let mut cluster = ClusterState::sample(&[SECOND, SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
     cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
-    let end =
-        crosstap_protocol::messages::FeedEnd { until_us: 9 * SECOND, broken: false, missing_from_us: None };
+    let end = crosstap_protocol::messages::FeedEnd {
+        until_us: CaptureTime::from_secs(9),
+        broken: false,
+        missing_from_us: None,
+    };
     cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
     for (feed, is_vacant, expected) in [(2, true, 2), (3, false, 2), (3, true, 3)] {
         cluster.change_tap_now(0, TapChange::Join { feed, live: false, is_vacant });
@@ -283,12 +311,16 @@ fn a_recording_waits_for_the_rest_of_its_predecessor_only_while_that_has_an_agen
 
 #[test]
 fn the_last_minutes_of_an_abandoned_shard_stay_until_they_are_marked() {
-    let mut cluster = ClusterState::sample(&[125 * SECOND, 305 * SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(125), CaptureTime::from_secs(305)]);
     let commit = crosstap_protocol::ids::CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
     for (shard, open_connections) in [(ShardId(0), 1), (ShardId(1), 0)] {
         let id = ObjectId { commit, content: crosstap_protocol::ids::Content::Delta(shard) };
         let object = ObjectRef { id, len: 0, checksum: 0, holders: Default::default() };
-        cluster.shard_mut(shard).chain.push(Delta { object, position_us: 0, open_connections });
+        cluster.shard_mut(shard).chain.push(Delta {
+            object,
+            position_us: CaptureTime::ZERO,
+            open_connections,
+        });
     }
     cluster
         .administer_now(Admin::Abandon { shards: vec![(ShardId(0), 0), (ShardId(1), 0)], files: Vec::new() });

@@ -7,13 +7,13 @@ use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Output, RecordBatch};
 use crosstap_slice::Grid;
-use crosstap_timing::MILLISECOND;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crosstap_protocol::spans::Spans;
 use crosstap_protocol::status::Totals;
 
 /// Longer steps are cut into several buckets of last packets.
-const BUCKET_US: u64 = 250 * MILLISECOND;
+const BUCKET_US: Micros = Micros::from_millis(250);
 
 /// Over half a minute's worth. A commit that spans more gets wider buckets, since the cluster state holds them all.
 const MAX_BUCKETS: usize = 128;
@@ -23,9 +23,9 @@ pub struct WorkCounters {
     pub totals: Totals,
     pub gaps: BTreeMap<TapId, Spans>,
     /// Spans of time, each with the number of records that were last seen in it, oldest first.
-    pub last_seen: Vec<(Range<u64>, u64)>,
+    pub last_seen: Vec<(Range<CaptureTime>, u64)>,
     /// How long one of those is at most.
-    bucket_us: u64,
+    bucket_us: Micros,
     /// A bucket also ends where a change of the timeout makes the deadlines jump.
     pub schedule: Schedule,
 }
@@ -33,10 +33,10 @@ pub struct WorkCounters {
 impl WorkCounters {
     /// The buckets follow the grid, as watermarks do. Where a tap fell silent, deadlines on the two sides of a
     /// grid line begin far apart.
-    pub fn new(step_us: u64, schedule: &Schedule) -> WorkCounters {
+    pub fn new(step_us: Micros, schedule: &Schedule) -> WorkCounters {
         let mut bucket_us = step_us;
-        while bucket_us > BUCKET_US && bucket_us.is_multiple_of(2) {
-            bucket_us /= 2;
+        while bucket_us > BUCKET_US && bucket_us.as_micros().is_multiple_of(2) {
+            bucket_us = bucket_us / 2;
         }
         WorkCounters {
             totals: Totals::default(),
@@ -50,13 +50,14 @@ impl WorkCounters {
     pub fn add(&mut self, other: &WorkCounters) {
         self.totals.add(&other.totals);
         for (&tap, gaps) in &other.gaps {
-            gaps.within(0..u64::MAX).for_each(|gap| self.gaps.entry(tap).or_default().insert(gap));
+            gaps.within(CaptureTime::ZERO..CaptureTime::MAX)
+                .for_each(|gap| self.gaps.entry(tap).or_default().insert(gap));
         }
         other.last_seen.iter().for_each(|(span_us, records)| self.count_last_seen(span_us.start, *records));
     }
 
     #[inline]
-    fn count_last_seen(&mut self, time_us: u64, records: u64) {
+    fn count_last_seen(&mut self, time_us: CaptureTime, records: u64) {
         let index = self.last_seen.partition_point(|(span_us, _)| span_us.end <= time_us);
         match self.last_seen.get_mut(index).filter(|(span_us, _)| span_us.start <= time_us) {
             Some((_, count)) => *count += records,
@@ -65,7 +66,7 @@ impl WorkCounters {
     }
 
     #[cold]
-    fn add_bucket(&mut self, index: usize, time_us: u64, records: u64) {
+    fn add_bucket(&mut self, index: usize, time_us: CaptureTime, records: u64) {
         let start_us = Grid::new(self.bucket_us).floor(time_us);
         let span_us =
             self.schedule.jumps_us().fold(start_us..start_us + self.bucket_us, |span_us, jump_us| {
@@ -77,7 +78,7 @@ impl WorkCounters {
             });
         self.last_seen.insert(index, (span_us, records));
         if self.last_seen.len() > MAX_BUCKETS + self.schedule.jumps_us().count() {
-            self.bucket_us *= 2;
+            self.bucket_us = 2 * self.bucket_us;
             for (span_us, records) in std::mem::take(&mut self.last_seen) {
                 self.count_last_seen(span_us.start, records);
             }
@@ -100,16 +101,17 @@ impl Output for WorkCounters {
 mod tests {
     use super::*;
     use crate::state::tests::RULES;
-    use crosstap_timing::SECOND;
+    use crosstap_timing::{MICROSECOND, MILLISECOND};
 
     #[test]
     fn no_bucket_holds_packets_of_two_steps() {
         for step_us in [100, 250, 2000].map(|ms| ms * MILLISECOND) {
             let mut counters = WorkCounters::new(step_us, &RULES.into());
-            [7 * step_us, 7 * step_us - 1, 7 * step_us + 1]
+            let line_us = CaptureTime::ZERO + 7 * step_us;
+            [line_us, line_us - MICROSECOND, line_us + MICROSECOND]
                 .into_iter()
                 .for_each(|us| counters.count_last_seen(us, 1));
-            let (line_us, bucket_us) = (7 * step_us, step_us.min(BUCKET_US));
+            let bucket_us = step_us.min(BUCKET_US);
             assert_eq!(
                 counters.last_seen,
                 [(line_us - bucket_us..line_us, 1), (line_us..line_us + bucket_us, 2)]
@@ -120,13 +122,13 @@ mod tests {
     #[test]
     fn every_record_of_a_file_can_be_counted_late() {
         let [mut first, mut second] = [(); 2].map(|()| WorkCounters::new(BUCKET_US, &RULES.into()));
-        (0..60_000).for_each(|ms| first.count_last_seen(ms * MILLISECOND, 1));
-        (0..100).for_each(|second_of| second.count_last_seen(second_of * SECOND, 1));
+        (0..60_000).for_each(|ms| first.count_last_seen(CaptureTime::from_millis(ms), 1));
+        (0..100).for_each(|second_of| second.count_last_seen(CaptureTime::from_secs(second_of), 1));
         first.add(&second);
         let before =
             |time_us| first.last_seen.iter().filter(|b| b.0.start < time_us).map(|b| b.1).sum::<u64>();
-        assert_eq!(before(u64::MAX), 60_100);
-        assert!((30_030..31_200).contains(&before(30 * SECOND)));
+        assert_eq!(before(CaptureTime::MAX), 60_100);
+        assert!((30_030..31_200).contains(&before(CaptureTime::from_secs(30))));
         assert!(first.last_seen.len() <= MAX_BUCKETS);
     }
 }

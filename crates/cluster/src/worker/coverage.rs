@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::state::Tap;
 use crosstap_protocol::messages::Gaps;
 use crosstap_protocol::spans::Spans;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 /// Which of a tap's slices a shard has counted and which it has refused. It is committed with the shard, and
 /// acks are made from it.
@@ -23,7 +24,7 @@ pub struct AckState {
 impl AckState {
     /// Which time before `position_us` is refused to a feed. `None` if the feed has been replaced, since only
     /// the latest feed's state is kept.
-    pub fn refused(&self, incarnation: u32, position_us: u64) -> Option<Spans> {
+    pub fn refused(&self, incarnation: u32, position_us: CaptureTime) -> Option<Spans> {
         match incarnation.cmp(&self.incarnation) {
             std::cmp::Ordering::Less => None,
             std::cmp::Ordering::Equal => Some(self.uncounted.clone()),
@@ -36,36 +37,36 @@ impl AckState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reach {
     /// Every tap has covered the time before this, or was given up on.
-    Open(u64),
+    Open(CaptureTime),
     /// Every tap has ended, the last one here.
-    Ended(u64),
+    Ended(CaptureTime),
 }
 
 #[derive(Default)]
 pub struct Coverage {
     /// By tap: all time before this has been received or passed.
-    received_us: Vec<u64>,
+    received_us: Vec<CaptureTime>,
     ack_states: Vec<AckState>,
     /// Gaps that taps have declared, and the shard has not reached yet.
-    pending_gaps: Vec<(TapId, Range<u64>)>,
+    pending_gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// The tap that held the shard back when it was last asked.
     blocker: usize,
-    passed_us: u64,
+    passed_us: CaptureTime,
 }
 
 impl Coverage {
-    pub fn new(ack_states: Vec<AckState>, position_us: u64) -> Coverage {
+    pub fn new(ack_states: Vec<AckState>, position_us: CaptureTime) -> Coverage {
         let received_us = vec![position_us; ack_states.len()];
         Coverage { received_us, ack_states, passed_us: position_us, ..Coverage::default() }
     }
 
-    pub fn grow(&mut self, taps: usize, position_us: u64) {
+    pub fn grow(&mut self, taps: usize, position_us: CaptureTime) {
         self.received_us.resize(taps, position_us);
         self.ack_states.resize_with(taps, AckState::default);
     }
 
     /// Never below the shard's position.
-    pub fn received_us(&self, tap: usize) -> u64 {
+    pub fn received_us(&self, tap: usize) -> CaptureTime {
         self.received_us[tap]
     }
 
@@ -75,9 +76,9 @@ impl Coverage {
         &mut self,
         tap: TapId,
         incarnation: u32,
-        span: Range<u64>,
+        span: Range<CaptureTime>,
         gaps: &Gaps,
-    ) -> Option<Range<u64>> {
+    ) -> Option<Range<CaptureTime>> {
         let (received_us, ack_state) =
             (&mut self.received_us[usize::from(tap)], &mut self.ack_states[usize::from(tap)]);
         if incarnation < ack_state.incarnation || !span.contains(received_us) {
@@ -95,8 +96,8 @@ impl Coverage {
     /// Refuses the part of `span` that lies outside the time for which the tap is declared, and returns the
     /// rest. Shards do not wait for such slices, so it would be chance which of them were counted, and no gap
     /// would mark the others.
-    pub fn confine(&mut self, id: TapId, tap: &Tap, span: Range<u64>) -> Range<u64> {
-        let declared = span.start.max(tap.from_us)..span.end.min(tap.until_us.unwrap_or(u64::MAX));
+    pub fn confine(&mut self, id: TapId, tap: &Tap, span: Range<CaptureTime>) -> Range<CaptureTime> {
+        let declared = span.start.max(tap.from_us)..span.end.min(tap.until_us.unwrap_or(CaptureTime::MAX));
         let uncounted = &mut self.ack_states[usize::from(id)].uncounted;
         uncounted.insert(span.start..declared.start.min(span.end));
         uncounted.insert(declared.end.max(span.start)..span.end);
@@ -104,12 +105,12 @@ impl Coverage {
     }
 
     /// Refuses what has just been received of a tap.
-    pub fn refuse(&mut self, tap: TapId, span: Range<u64>) {
+    pub fn refuse(&mut self, tap: TapId, span: Range<CaptureTime>) {
         self.ack_states[usize::from(tap)].uncounted.insert(span);
     }
 
     /// Forgets refusals for which the tap has had its ack.
-    pub fn forget_refusals(&mut self, tap: TapId, incarnation: u32, settled_us: u64) {
+    pub fn forget_refusals(&mut self, tap: TapId, incarnation: u32, settled_us: CaptureTime) {
         let ack_state = &mut self.ack_states[usize::from(tap)];
         if ack_state.incarnation == incarnation {
             ack_state.uncounted.forget_before(settled_us);
@@ -118,7 +119,7 @@ impl Coverage {
 
     /// Whether no tap holds the shard below `time_us`. Asking after every data message costs one pass over the
     /// taps per step, since the search goes on where it stopped.
-    pub fn reaches(&mut self, taps: &[Tap], time_us: u64) -> bool {
+    pub fn reaches(&mut self, taps: &[Tap], time_us: CaptureTime) -> bool {
         let mut order = (self.blocker..taps.len()).chain(0..self.blocker);
         let blocker = order.find(|&tap| self.reach_us(taps, tap).is_some_and(|reach_us| reach_us < time_us));
         self.blocker = blocker.unwrap_or(0);
@@ -128,38 +129,45 @@ impl Coverage {
     pub fn reach(&self, taps: &[Tap]) -> Reach {
         match (0..taps.len()).filter_map(|tap| self.reach_us(taps, tap)).min() {
             Some(reach_us) => Reach::Open(reach_us),
-            None => Reach::Ended(taps.iter().filter_map(|tap| tap.until_us).max().unwrap_or(0)),
+            None => {
+                Reach::Ended(taps.iter().filter_map(|tap| tap.until_us).max().unwrap_or(CaptureTime::ZERO))
+            }
         }
     }
 
     /// `None` once the tap has nothing more to give.
-    fn reach_us(&self, taps: &[Tap], tap: usize) -> Option<u64> {
+    fn reach_us(&self, taps: &[Tap], tap: usize) -> Option<CaptureTime> {
         let Tap { from_us, until_us, given_up_us, .. } = taps[tap];
         let reach_us = self.received_us[tap].max(given_up_us).max(from_us);
         until_us.is_none_or(|until_us| reach_us < until_us).then_some(reach_us)
     }
 
     /// Goes on to `to_us`, with or without each tap, and names every gap on the way.
-    pub fn pass(&mut self, taps: &[Tap], to_us: u64, mut on_gap: impl FnMut(TapId, Range<u64>)) {
+    pub fn pass(
+        &mut self,
+        taps: &[Tap],
+        to_us: CaptureTime,
+        mut on_gap: impl FnMut(TapId, Range<CaptureTime>),
+    ) {
         let span = std::mem::replace(&mut self.passed_us, to_us)..to_us;
         // A connection that is open when a tap comes or goes has only some of that tap's packets.
         for (id, tap) in (0..).zip(taps) {
             // All the time up to its start is a gap, since it may have been retired only just now.
             if !span.is_empty() && span.start <= tap.from_us && joins_others(taps, tap) {
-                on_gap(id, span.start..span.end.min(tap.from_us + 1));
+                on_gap(id, span.start..span.end.min(tap.from_us + MICROSECOND));
             }
             if let Some(left_us) = self.left_us(id, tap).filter(|us| (span.start..=span.end).contains(us)) {
-                on_gap(id, left_us - 1..left_us + 1);
+                on_gap(id, left_us - MICROSECOND..left_us + MICROSECOND);
             }
             self.before_order(taps, id, &span).into_iter().for_each(|gap| on_gap(id, gap));
         }
         let retired = (0..).zip(taps).filter(|(_, tap)| tap.retired);
         let left_us: BTreeMap<_, _> =
             retired.filter_map(|(id, tap)| Some((id, self.left_us(id, tap)?))).collect();
-        let mut report = |id: TapId, gap: Range<u64>| {
+        let mut report = |id: TapId, gap: Range<CaptureTime>| {
             let tap = &taps[usize::from(id)];
             let end_us = left_us.get(&id).copied().or(tap.until_us.filter(|_| !tap.broken));
-            let gap = gap.start.max(tap.from_us)..gap.end.min(to_us).min(end_us.unwrap_or(u64::MAX));
+            let gap = gap.start.max(tap.from_us)..gap.end.min(to_us).min(end_us.unwrap_or(CaptureTime::MAX));
             if !gap.is_empty() {
                 on_gap(id, gap);
             }
@@ -178,25 +186,28 @@ impl Coverage {
             // A broken feed's gap starts a microsecond early, so that it overlaps the open connections even
             // if no other feed goes on.
             let breaks_off = taps[tap].broken && taps[tap].until_us == Some(missed.start);
-            report(tap as TapId, missed.start.saturating_sub(breaks_off.into())..missed.end);
+            report(
+                tap as TapId,
+                missed.start.saturating_sub(u64::from(breaks_off) * MICROSECOND)..missed.end,
+            );
         }
         early_ends.into_iter().for_each(|(tap, gap)| on_gap(tap, gap));
         // The shard may end here, and what a broken feed lacks must still mark the open connections.
         for (id, _) in (0..).zip(taps).filter(|(_, tap)| tap.broken && tap.until_us == Some(to_us)) {
-            on_gap(id, to_us.saturating_sub(1)..to_us + 1);
+            on_gap(id, to_us.saturating_sub(MICROSECOND)..to_us + MICROSECOND);
         }
     }
 
     /// The shard ends at `end_us`. A retired tap that it had taken more time from must still mark the open connections.
-    pub fn end(&self, taps: &[Tap], end_us: u64, mut on_gap: impl FnMut(TapId, Range<u64>)) {
+    pub fn end(&self, taps: &[Tap], end_us: CaptureTime, mut on_gap: impl FnMut(TapId, Range<CaptureTime>)) {
         for (id, _) in (0..).zip(taps).filter(|&(id, tap)| self.left_us(id, tap) > Some(self.passed_us)) {
-            on_gap(id, end_us.saturating_sub(1)..end_us + 1);
+            on_gap(id, end_us.saturating_sub(MICROSECOND)..end_us + MICROSECOND);
         }
     }
 
     /// The part of `span` that this shard passes without a retired tap, though the order came later. Taps that were
     /// declared since begin a new run, and do not miss it.
-    fn before_order(&self, taps: &[Tap], id: TapId, span: &Range<u64>) -> Option<Range<u64>> {
+    fn before_order(&self, taps: &[Tap], id: TapId, span: &Range<CaptureTime>) -> Option<Range<CaptureTime>> {
         let tap = Some(&taps[usize::from(id)]).filter(|tap| tap.retired && tap.given_up_us > span.start)?;
         let ran_beside = (0..).zip(taps).filter(|(_, other)| other.declared_version < tap.changed_version);
         let others_until_us = ran_beside.map(|(id, other)| self.end_us(id, other)).max()?;
@@ -205,25 +216,26 @@ impl Coverage {
     }
 
     /// This shard counts none of the tap's slices from here on.
-    fn end_us(&self, id: TapId, tap: &Tap) -> u64 {
-        self.left_us(id, tap).or(tap.until_us).unwrap_or(u64::MAX)
+    fn end_us(&self, id: TapId, tap: &Tap) -> CaptureTime {
+        self.left_us(id, tap).or(tap.until_us).unwrap_or(CaptureTime::MAX)
     }
 
     /// Where this shard stops counting a retired tap, unless a gap began before that. It is after `until_us` if
     /// the shard had taken more before it learnt of the retirement.
-    fn left_us(&self, id: TapId, tap: &Tap) -> Option<u64> {
+    fn left_us(&self, id: TapId, tap: &Tap) -> Option<CaptureTime> {
         let until_us = tap.until_us.filter(|_| tap.retired)?;
         let (received_us, ack_state) = (self.received_us[usize::from(id)], &self.ack_states[usize::from(id)]);
-        let last_uncounted = ack_state.uncounted.within(0..received_us).find(|span| span.end == received_us);
+        let last_uncounted =
+            ack_state.uncounted.within(CaptureTime::ZERO..received_us).find(|span| span.end == received_us);
         Some(last_uncounted.map_or(received_us, |span| span.start))
             .filter(|&left_us| left_us >= until_us && left_us > tap.from_us)
     }
 
     /// The ack states as of `position_us`. What was received beyond it would not survive a failover.
-    pub fn ack_states(&self, position_us: u64) -> Vec<AckState> {
+    pub fn ack_states(&self, position_us: CaptureTime) -> Vec<AckState> {
         let clip = |a: &AckState| AckState {
             incarnation: a.incarnation,
-            uncounted: a.uncounted.clipped(0..position_us),
+            uncounted: a.uncounted.clipped(CaptureTime::ZERO..position_us),
         };
         self.ack_states.iter().map(clip).collect()
     }
@@ -236,11 +248,11 @@ fn joins_others(taps: &[Tap], tap: &Tap) -> bool {
 }
 
 /// The part of `span` in which a tap is missing because its capture ended within a gap, and others go on.
-fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<u64>) -> Option<Range<u64>> {
+fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<CaptureTime>) -> Option<Range<CaptureTime>> {
     let (missing_from_us, until_us) = (tap.missing_from_us?, tap.until_us?);
     let ran_beside = |other: &&Tap| other.from_us < until_us && other.feed.is_some_and(|feed| !feed.live);
     let others_until_us =
-        taps.iter().filter(ran_beside).map(|other| other.until_us.unwrap_or(u64::MAX)).max()?;
+        taps.iter().filter(ran_beside).map(|other| other.until_us.unwrap_or(CaptureTime::MAX)).max()?;
     Some(span.start.max(missing_from_us)..span.end.min(others_until_us)).filter(|gap| !gap.is_empty())
 }
 
@@ -248,7 +260,6 @@ fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<u64>) -> Option<Range<u
 mod tests {
     use super::*;
     use crate::state::{ClusterState, Feed};
-    use crosstap_timing::SECOND;
 
     #[test]
     fn a_capture_that_ends_within_a_gap_is_missing_while_a_recording_beside_it_goes_on() {
@@ -257,33 +268,44 @@ mod tests {
                 from_us,
                 until_us,
                 feed: Some(Feed { id: 1, live, took_over: false }),
-                ..ClusterState::sample(&[0]).taps[0].clone()
+                ..ClusterState::sample(&[CaptureTime::ZERO]).taps[0].clone()
             };
-            let early = Tap { missing_from_us: Some(2 * SECOND), ..tap(0, Some(SECOND), false) };
-            let mut coverage = Coverage::new(vec![AckState::default(); 2], 0);
-            coverage.receive(0, 1, 0..SECOND, &Gaps::default());
+            let early = Tap { missing_from_us: Some(at(2)), ..tap(CaptureTime::ZERO, Some(at(1)), false) };
+            let mut coverage = Coverage::new(vec![AckState::default(); 2], CaptureTime::ZERO);
+            coverage.receive(0, 1, CaptureTime::ZERO..at(1), &Gaps::default());
             let mut gaps = Vec::new();
-            coverage.pass(&[early, tap(from_us, until_us, live)], 9 * SECOND, |tap, gap| {
-                gaps.extend((tap == 0).then_some((gap.start / SECOND, gap.end / SECOND)));
+            coverage.pass(&[early, tap(from_us, until_us, live)], at(9), |tap, gap| {
+                gaps.extend(
+                    (tap == 0).then_some((gap.start.since_zero().as_secs(), gap.end.since_zero().as_secs())),
+                );
             });
             gaps
         };
-        assert_eq!(gaps(0, None, false), [(2, 9)]);
-        assert_eq!(gaps(0, Some(5 * SECOND), false), [(2, 5)]);
-        assert_eq!(gaps(0, Some(2 * SECOND), false), []);
-        assert_eq!(gaps(3 * SECOND, None, false), [], "a later replay");
-        assert_eq!(gaps(0, None, true), [], "a live tap");
+        assert_eq!(gaps(CaptureTime::ZERO, None, false), [(2, 9)]);
+        assert_eq!(gaps(CaptureTime::ZERO, Some(at(5)), false), [(2, 5)]);
+        assert_eq!(gaps(CaptureTime::ZERO, Some(at(2)), false), []);
+        assert_eq!(gaps(at(3), None, false), [], "a later replay");
+        assert_eq!(gaps(CaptureTime::ZERO, None, true), [], "a live tap");
     }
 
-    fn declared(from_us: u64, until_us: Option<u64>) -> Tap {
-        Tap { from_us, until_us, retired: until_us.is_some(), ..ClusterState::sample(&[0]).taps[0].clone() }
+    fn at(second: u64) -> CaptureTime {
+        CaptureTime::from_secs(second)
+    }
+
+    fn declared(from_us: CaptureTime, until_us: Option<CaptureTime>) -> Tap {
+        Tap {
+            from_us,
+            until_us,
+            retired: until_us.is_some(),
+            ..ClusterState::sample(&[CaptureTime::ZERO]).taps[0].clone()
+        }
     }
 
     /// Passes `span` second by second, and returns the seconds in which gaps end.
     fn gaps_in(coverage: &mut Coverage, taps: &[Tap], span: Range<u64>) -> Vec<(TapId, u64)> {
         let mut gaps = Vec::new();
         for second in span {
-            coverage.pass(taps, (second + 1) * SECOND, |tap, gap| gaps.push((tap, gap.end / SECOND)));
+            coverage.pass(taps, at(second + 1), |tap, gap| gaps.push((tap, gap.end.since_zero().as_secs())));
         }
         gaps.dedup();
         gaps
@@ -292,42 +314,48 @@ mod tests {
     #[test]
     fn a_tap_that_is_added_beside_running_ones_is_missing_until_it_begins() {
         let gaps = |other: Tap| {
-            let mut coverage = Coverage::new(vec![AckState::default(); 2], 2 * SECOND);
-            (0..2).for_each(|tap| _ = coverage.receive(tap, 1, 0..9 * SECOND, &Gaps::default()));
-            gaps_in(&mut coverage, &[other, declared(4 * SECOND, None)], 2..9)
+            let mut coverage = Coverage::new(vec![AckState::default(); 2], at(2));
+            (0..2).for_each(|tap| _ = coverage.receive(tap, 1, CaptureTime::ZERO..at(9), &Gaps::default()));
+            gaps_in(&mut coverage, &[other, declared(at(4), None)], 2..9)
         };
-        assert_eq!(gaps(declared(0, None)), [(1, 3), (1, 4)]);
-        assert_eq!(gaps(declared(4 * SECOND, None)), []);
-        assert_eq!(gaps(Tap { retired: false, ..declared(0, Some(4 * SECOND)) }), [], "an earlier replay");
+        assert_eq!(gaps(declared(CaptureTime::ZERO, None)), [(1, 3), (1, 4)]);
+        assert_eq!(gaps(declared(at(4), None)), []);
+        assert_eq!(
+            gaps(Tap { retired: false, ..declared(CaptureTime::ZERO, Some(at(4))) }),
+            [],
+            "an earlier replay"
+        );
     }
 
     #[test]
     fn a_retired_tap_leaves_one_gap_where_the_shard_stops_counting_it() {
-        let retired = [declared(0, Some(2 * SECOND))];
+        let retired = [declared(CaptureTime::ZERO, Some(at(2)))];
         // The shard is past the tap's end when it learns of it.
         let running = || {
-            let mut coverage = Coverage::new(vec![AckState::default()], 0);
-            coverage.receive(0, 1, 0..5 * SECOND, &Gaps::default());
-            assert_eq!(gaps_in(&mut coverage, &[declared(0, None)], 0..4), []);
+            let mut coverage = Coverage::new(vec![AckState::default()], CaptureTime::ZERO);
+            coverage.receive(0, 1, CaptureTime::ZERO..at(5), &Gaps::default());
+            assert_eq!(gaps_in(&mut coverage, &[declared(CaptureTime::ZERO, None)], 0..4), []);
             coverage
         };
         let failed_over = |from: &Coverage, at_us| Coverage::new(from.ack_states(at_us), at_us);
-        assert_eq!(gaps_in(&mut failed_over(&running(), 4 * SECOND), &retired, 4..9), [(0, 4)]);
+        assert_eq!(gaps_in(&mut failed_over(&running(), at(4)), &retired, 4..9), [(0, 4)]);
 
         let mut coverage = running();
-        let late = coverage.receive(0, 1, 5 * SECOND..7 * SECOND, &Gaps::default()).unwrap();
+        let late = coverage.receive(0, 1, at(5)..at(7), &Gaps::default()).unwrap();
         assert!(coverage.confine(0, &retired[0], late).is_empty());
         assert_eq!(gaps_in(&mut coverage, &retired, 4..9), [(0, 5)]);
-        assert_eq!(gaps_in(&mut failed_over(&coverage, 9 * SECOND), &retired, 9..12), []);
+        assert_eq!(gaps_in(&mut failed_over(&coverage, at(9)), &retired, 9..12), []);
     }
 
     #[test]
     fn a_retired_tap_leaves_a_gap_though_the_shard_ends_before_the_time_that_it_had_sent() {
-        let (retired, mut coverage) =
-            ([declared(0, Some(2 * SECOND))], Coverage::new(vec![AckState::default()], 0));
-        coverage.receive(0, 1, 0..5 * SECOND, &Gaps::default());
+        let (retired, mut coverage) = (
+            [declared(CaptureTime::ZERO, Some(at(2)))],
+            Coverage::new(vec![AckState::default()], CaptureTime::ZERO),
+        );
+        coverage.receive(0, 1, CaptureTime::ZERO..at(5), &Gaps::default());
         let mut gaps = gaps_in(&mut coverage, &retired, 0..4);
-        coverage.end(&retired, 4 * SECOND, |tap, gap| gaps.push((tap, gap.end / SECOND)));
+        coverage.end(&retired, at(4), |tap, gap| gaps.push((tap, gap.end.since_zero().as_secs())));
         assert_eq!(gaps, [(0, 4)]);
     }
 
@@ -335,34 +363,41 @@ mod tests {
     fn a_retired_tap_is_missing_up_to_its_order_while_the_taps_beside_it_go_on() {
         let gaps = |other: Tap| {
             let retired =
-                Tap { given_up_us: 7 * SECOND, changed_version: 9, ..declared(0, Some(2 * SECOND)) };
-            let mut coverage = Coverage::new(vec![AckState::default(); 2], 0);
-            coverage.receive(0, 1, 0..4 * SECOND, &Gaps::default());
-            coverage.receive(1, 1, 0..9 * SECOND, &Gaps::default());
+                Tap { given_up_us: at(7), changed_version: 9, ..declared(CaptureTime::ZERO, Some(at(2))) };
+            let mut coverage = Coverage::new(vec![AckState::default(); 2], CaptureTime::ZERO);
+            coverage.receive(0, 1, CaptureTime::ZERO..at(4), &Gaps::default());
+            coverage.receive(1, 1, CaptureTime::ZERO..at(9), &Gaps::default());
             let gaps = gaps_in(&mut coverage, &[retired, other], 0..9).into_iter();
             gaps.filter_map(|(tap, second)| (tap == 0).then_some(second)).collect::<Vec<_>>()
         };
-        assert_eq!(gaps(declared(0, None)), [4, 5, 6, 7]);
-        assert_eq!(gaps(Tap { declared_version: 10, ..declared(2 * SECOND, None) }), [4], "a new run");
+        assert_eq!(gaps(declared(CaptureTime::ZERO, None)), [4, 5, 6, 7]);
+        assert_eq!(gaps(Tap { declared_version: 10, ..declared(at(2), None) }), [4], "a new run");
     }
 
     #[test]
     fn a_gap_that_a_retired_tap_has_declared_counts_as_far_as_its_slices_do() {
-        let mut coverage = Coverage::new(vec![AckState::default()], 0);
+        let mut coverage = Coverage::new(vec![AckState::default()], CaptureTime::ZERO);
         let mut dropped = Spans::default();
-        dropped.insert(3 * SECOND..4 * SECOND);
-        coverage.receive(0, 1, 0..6 * SECOND, &Gaps { missed: dropped, ..Gaps::default() });
-        assert_eq!(gaps_in(&mut coverage, &[declared(0, Some(2 * SECOND))], 0..9), [(0, 4), (0, 6)]);
+        dropped.insert(at(3)..at(4));
+        coverage.receive(0, 1, CaptureTime::ZERO..at(6), &Gaps { missed: dropped, ..Gaps::default() });
+        assert_eq!(
+            gaps_in(&mut coverage, &[declared(CaptureTime::ZERO, Some(at(2)))], 0..9),
+            [(0, 4), (0, 6)]
+        );
     }
 
     /// If it is the last to end, the shard never goes past that line.
     #[test]
     fn a_feed_that_breaks_off_on_a_grid_line_leaves_a_gap() {
-        let tap = Tap { until_us: Some(SECOND), broken: true, ..ClusterState::sample(&[0]).taps[0].clone() };
-        let mut coverage = Coverage::new(vec![AckState::default()], 0);
-        coverage.receive(0, 1, 0..SECOND, &Gaps::default());
+        let tap = Tap {
+            until_us: Some(at(1)),
+            broken: true,
+            ..ClusterState::sample(&[CaptureTime::ZERO]).taps[0].clone()
+        };
+        let mut coverage = Coverage::new(vec![AckState::default()], CaptureTime::ZERO);
+        coverage.receive(0, 1, CaptureTime::ZERO..at(1), &Gaps::default());
         let mut gaps = Vec::new();
-        coverage.pass(&[tap], SECOND, |tap, gap| gaps.push((tap, gap)));
-        assert_eq!(gaps, [(0, SECOND - 1..SECOND + 1)]);
+        coverage.pass(&[tap], at(1), |tap, gap| gaps.push((tap, gap)));
+        assert_eq!(gaps, [(0, at(1) - MICROSECOND..at(1) + MICROSECOND)]);
     }
 }

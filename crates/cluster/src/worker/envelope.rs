@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::{AckState, Dates, Wait};
+use crosstap_timing::CaptureTime;
 
 /// A delta is this byte, the ack states, the wait, the [`Dates`] and the end of the last pause in postcard encoding, and the tracker's changes,
 /// which a frozen shard leaves out. Format 1 has no wait and no dates. Format 2 has no held batch, and format 3 at most one and no pause.
@@ -14,7 +15,7 @@ pub struct Envelope {
     pub wait: Wait,
     pub dates: Dates,
     /// The end of the last step that the shard was paused in.
-    pub paused_until_us: u64,
+    pub paused_until_us: CaptureTime,
 }
 
 impl Envelope {
@@ -62,17 +63,21 @@ impl Envelope {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crosstap_timing::{Micros, WallTime};
 
     #[test]
     fn every_envelope_gives_its_dates() {
         let open = |delta: &[u8]| Envelope::open(&[Bytes::copy_from_slice(delta)]).unwrap().0;
-        let dates = |Envelope { dates, .. }| (dates.least_lag_us, dates.held_us);
+        let dates = |Envelope { dates, .. }| {
+            let held = dates.held_us.iter().map(|(batch, start)| (batch.as_micros(), start.as_micros()));
+            (dates.least_lag_us.map(Micros::as_micros), Vec::from_iter(held))
+        };
         // No ack state, no wait, and a least lag of 9 us.
         let [second, third] = [&[2, 0, 0, 0, 0, 0, 1, 9][..], &[3, 0, 0, 0, 0, 0, 1, 9, 1, 3, 70]];
         assert_eq!(dates(open(second)), (Some(9), vec![]));
         assert_eq!(dates(open(third)), (Some(9), vec![(3, 70)]));
         let mut envelope = open(third);
-        envelope.dates.held_us.push((5, 90));
+        envelope.dates.held_us.push((CaptureTime::from_micros(5), WallTime::from_micros(90)));
         assert_eq!(dates(open(&envelope.encode())), (Some(9), vec![(3, 70), (5, 90)]));
     }
 }

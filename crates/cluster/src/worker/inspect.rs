@@ -6,6 +6,7 @@ pub use crosstap_conntrack::Inspector;
 use crosstap_conntrack::{Cursor, Schedule};
 use crosstap_export::Labels;
 use crosstap_protocol::ids::ShardId;
+use crosstap_timing::CaptureTime;
 
 use super::Workers;
 use super::tables::Loan;
@@ -36,7 +37,7 @@ pub struct Inspection {
     schedule: Arc<Schedule>,
     /// Names the taps in its records.
     pub labels: Arc<Labels>,
-    position_us: u64,
+    position_us: CaptureTime,
 }
 
 /// What has become of a shard in one [`Inspection`].
@@ -45,7 +46,7 @@ pub enum Scanned {
     /// More of it is to come.
     Part,
     /// It has shown all its connections, as they stood at about this capture time.
-    Whole { shard: ShardId, position_us: u64 },
+    Whole { shard: ShardId, position_us: CaptureTime },
     /// Its scan has panicked, so what it has shown is void.
     Void,
 }

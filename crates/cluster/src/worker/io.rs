@@ -10,6 +10,7 @@ use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
 use crosstap_protocol::turn::Place;
 use crosstap_slice::Slice;
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::{AckState, Dates, Wait, WaitReport, WorkCounters};
 use crate::object::Object;
@@ -59,7 +60,7 @@ pub enum Job {
 /// A shard's committed state, from which a worker loads it.
 pub struct ShardState {
     pub shard: ShardId,
-    pub position_us: u64,
+    pub position_us: CaptureTime,
     /// Oldest first.
     pub deltas: Vec<Bytes>,
     pub mode: ShardMode,
@@ -90,7 +91,7 @@ pub enum Outcome {
 /// One batch of one shard, with so many packets that its analysis may take long.
 pub struct LargeStep {
     pub shard: ShardId,
-    pub start_us: u64,
+    pub start_us: CaptureTime,
     pub packets: u64,
     pub slices: Vec<Bytes>,
 }
@@ -99,7 +100,7 @@ pub struct LargeStep {
 pub struct Failure {
     pub shard: ShardId,
     pub reason: String,
-    pub step_start_us: u64,
+    pub step_start_us: CaptureTime,
     /// Those of that step, if it was being analysed.
     pub slices: Vec<(TapId, Slice)>,
 }
@@ -107,7 +108,7 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
     /// The position of the shard that is furthest behind.
-    pub analysed_us: Option<u64>,
+    pub analysed_us: Option<CaptureTime>,
     /// The first shard that is there.
     pub slowest: Option<ShardId>,
     pub changed: bool,
@@ -125,7 +126,7 @@ pub struct Effort {
     /// Each is one shard's.
     pub steps: u64,
     /// Summed over the threads.
-    pub busy_us: u64,
+    pub busy_us: Micros,
 }
 
 impl Progress {
@@ -143,7 +144,7 @@ pub struct Cut {
 
 pub struct ShardCut {
     pub shard: ShardId,
-    pub position_us: u64,
+    pub position_us: CaptureTime,
     pub open_connections: u64,
     pub delta: Object,
     /// Whether that needs no earlier delta.

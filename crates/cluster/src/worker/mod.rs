@@ -33,6 +33,7 @@ use crosstap_conntrack::{CaptureSpans, Schedule};
 use crosstap_export::Labels;
 use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::Load;
+use crosstap_timing::CaptureTime;
 use cut::{Cutting, Gathered};
 pub use inspect::{Inspection, Inspector, NextPart, Scan, Scanned};
 pub use io::{Cut, Done, Effort, Failure, Job, LargeStep, Outcome, Progress, ShardCut, ShardState};
@@ -76,9 +77,9 @@ pub struct Workers {
     shards: BTreeMap<ShardId, Shard>,
     first_paused: ShardId,
     /// Shards that can take a step, by position, so that the oldest goes first.
-    ready: BTreeSet<(u64, ShardId)>,
+    ready: BTreeSet<(CaptureTime, ShardId)>,
     /// Shards that are taking one, by the position that they had.
-    stepping: BTreeSet<(u64, ShardId)>,
+    stepping: BTreeSet<(CaptureTime, ShardId)>,
     loads: VecDeque<ShardState>,
     /// Work that needs no shard.
     chores: VecDeque<Work>,
@@ -177,7 +178,7 @@ impl Workers {
     }
 
     /// The shards whose connections the end of all feeds has closed, each with its position.
-    pub fn ended_shards(&self) -> impl Iterator<Item = (ShardId, u64)> {
+    pub fn ended_shards(&self) -> impl Iterator<Item = (ShardId, CaptureTime)> {
         self.shards.iter().filter(|(_, shard)| shard.ended).map(|(&id, shard)| (id, shard.position_us))
     }
 

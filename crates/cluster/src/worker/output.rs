@@ -8,6 +8,7 @@ use crosstap_export::summary::PausedShard;
 use crosstap_export::{Chunk, Exporter, Labels};
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, LinkBooking, PartialScope, RecordBatch};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::WorkCounters;
 
@@ -27,7 +28,7 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn new(labels: &Arc<Labels>, step_us: u64, schedule: &Schedule) -> Output {
+    pub fn new(labels: &Arc<Labels>, step_us: Micros, schedule: &Schedule) -> Output {
         let counters = WorkCounters::new(step_us, schedule);
         Output {
             exporter: Exporter::new(labels.clone()),
@@ -46,15 +47,15 @@ impl Output {
         }
     }
 
-    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<u64>) {
+    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<CaptureTime>) {
         // The time before a tap's first start reaches back to 1970, and is no outage.
-        if gap_us.start > 0 {
+        if gap_us.start > CaptureTime::ZERO {
             self.counters.gaps.entry(tap).or_default().insert(gap_us.clone());
             self.exporter.note_gap(tap, gap_us);
         }
     }
 
-    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<u64>) {
+    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<CaptureTime>) {
         self.exporter.note_pause(shard, span_us);
     }
 

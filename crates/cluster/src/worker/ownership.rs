@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use crosstap_protocol::ids::ShardId;
 use crosstap_slice::Sharding;
+use crosstap_timing::CaptureTime;
 
 use super::ShardState;
 use super::tables::Tables;
@@ -27,7 +28,12 @@ pub fn is_sharded_under(
     let sharding = Sharding::new(hash_key, cluster.layout.shards);
     let mut fitting = BTreeSet::new();
     for (id, delta) in deltas {
-        let state = ShardState { shard: id, position_us: 0, deltas: vec![delta], mode: ShardMode::Running };
+        let state = ShardState {
+            shard: id,
+            position_us: CaptureTime::ZERO,
+            deltas: vec![delta],
+            mode: ShardMode::Running,
+        };
         let Ok((tables, _)) = Tables::load(&state, cluster.settings.schedule.clone().into(), hash_key) else {
             continue;
         };

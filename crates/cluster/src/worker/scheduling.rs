@@ -2,6 +2,7 @@
 
 use crosstap_export::layout::minute_of;
 use crosstap_protocol::ids::ShardId;
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::cut::{Cutting, Gathered};
 use super::envelope::Envelope;
@@ -20,7 +21,7 @@ enum Next {
     Encode,
     Load,
     Shrink(ShardId),
-    Step(u64, ShardId),
+    Step(CaptureTime, ShardId),
 }
 
 impl Workers {
@@ -127,7 +128,7 @@ impl Workers {
         Work::Track { loan: self.shard(id).lend(), change, output, labels: self.labels.clone() }
     }
 
-    fn step(&mut self, position_us: u64, id: ShardId) -> Work {
+    fn step(&mut self, position_us: CaptureTime, id: ShardId) -> Work {
         self.ready.remove(&(position_us, id));
         self.stepping.insert((position_us, id));
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
@@ -196,7 +197,7 @@ impl Workers {
     }
 
     /// `took_us` is how long the task ran, by the wall clock, so that it includes waits for a processor.
-    pub fn finish(&mut self, Finished { boot_nonce, result }: Finished, took_us: u64) {
+    pub fn finish(&mut self, Finished { boot_nonce, result }: Finished, took_us: Micros) {
         if boot_nonce != self.boot_nonce {
             return;
         }
@@ -253,7 +254,7 @@ impl Workers {
         self.emit(Outcome::Loaded { shard: id, ack_states, wait, dates });
     }
 
-    fn handle_tracked(&mut self, tracked: Tracked, took_us: u64) {
+    fn handle_tracked(&mut self, tracked: Tracked, took_us: Micros) {
         let delta_bytes = tracked.loan.tables.tracker.delta_bytes_estimate();
         let id = self.take_back(tracked.loan);
         self.delta_bytes += delta_bytes;

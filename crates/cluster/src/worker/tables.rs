@@ -9,7 +9,7 @@ use crosstap_export::summary::PausedShard;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
 use crosstap_slice::Slice;
-use crosstap_timing::{BOOKING_PERIOD_US, DEFAULT_IDLE_TIMEOUT_US};
+use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, DEFAULT_IDLE_TIMEOUT_US, Micros};
 
 use super::ShardState;
 use super::envelope::Envelope;
@@ -17,7 +17,7 @@ use super::output::Output;
 use crate::state::ShardMode;
 
 /// A connection that is picked up after a pause has been counted so long after its first packet.
-const COUNTED_WITHIN_US: u64 = DEFAULT_IDLE_TIMEOUT_US + BOOKING_PERIOD_US;
+const COUNTED_WITHIN_US: Micros = DEFAULT_IDLE_TIMEOUT_US.plus(BOOKING_PERIOD_US);
 
 pub struct Tables {
     pub tracker: Tracker,
@@ -48,7 +48,7 @@ pub struct Loan {
     pub shard: ShardId,
     pub tables: Box<Tables>,
     /// The times of skipped tunnels that the shard has heard of since its last loan.
-    pub tunnels_us: Vec<Range<u64>>,
+    pub tunnels_us: Vec<Range<CaptureTime>>,
 }
 
 /// Work that may close connections.
@@ -60,7 +60,7 @@ pub enum Change {
     },
     /// Evicts what does not fit, without waiting for the next step.
     Shrink {
-        position_us: u64,
+        position_us: CaptureTime,
         budget_bytes: usize,
     },
     /// Exports and books what is due although these taps have held the shard up.
@@ -72,19 +72,19 @@ pub enum Change {
 
 /// Takes a shard from one position to the next.
 pub struct Step {
-    pub from_us: u64,
+    pub from_us: CaptureTime,
     /// Where the slices' time begins. There is no packet before it.
-    pub start_us: u64,
-    pub to_us: u64,
+    pub start_us: CaptureTime,
+    pub to_us: CaptureTime,
     pub slices: Vec<(TapId, Slice)>,
-    pub gaps: Vec<(TapId, Range<u64>)>,
+    pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// The end of all feeds, if this reaches it.
-    pub end_us: Option<u64>,
+    pub end_us: Option<CaptureTime>,
     /// Whether the shard is stopped or paused, and has refused the packets of this time.
     pub is_refused: bool,
     pub paused: Option<PausedShard>,
     /// The end of the last step that was paused, which may be this one. Zero if none was.
-    pub paused_until_us: u64,
+    pub paused_until_us: CaptureTime,
 }
 
 impl Step {
@@ -114,7 +114,7 @@ impl Tables {
         let mut tracker = Tracker::restore(Schedule::clone(&schedule), hash_key, &changes)
             .map_err(|error| error.to_string())?;
         if has_missed_time {
-            tracker.declare_state_lost(0..state.position_us);
+            tracker.declare_state_lost(CaptureTime::ZERO..state.position_us);
         }
         tracker.stagger_deltas(state.shard.0);
         let needs_whole_delta = has_missed_time && !changes.is_empty();
@@ -132,7 +132,7 @@ impl Tables {
     pub fn change(&mut self, change: &Change, scratch: &mut Scratch, out: &mut Output) -> bool {
         let evicted_dormant = self.tracker.stats().evicted_dormant;
         if let Change::Step { step, .. } = change {
-            self.is_near_pause = step.paused_until_us > 0
+            self.is_near_pause = step.paused_until_us > CaptureTime::ZERO
                 && step.start_us < self.schedule.deadline_us(step.paused_until_us) + COUNTED_WITHIN_US;
         }
         out.is_near_pause = self.is_near_pause;
@@ -161,13 +161,13 @@ impl Tables {
 
     /// Starts a paused shard afresh once its last connection has closed. All that were open have become dormant, and
     /// would go on costing memory and copies for the whole resume window. Their later pieces are partial either way.
-    fn forget_dormant(&mut self, shard: u16, position_us: u64, out: &mut Output) {
+    fn forget_dormant(&mut self, shard: u16, position_us: CaptureTime, out: &mut Output) {
         let sizes = self.sizes();
         if sizes.open_connections() == 0 && sizes.stats.dormant > 0 {
             let no_deltas: &[&[u8]] = &[];
             self.tracker = Tracker::restore(Schedule::clone(&self.schedule), self.hash_key, no_deltas)
                 .expect("no delta is damaged");
-            self.tracker.declare_state_lost(0..position_us);
+            self.tracker.declare_state_lost(CaptureTime::ZERO..position_us);
             self.tracker.stagger_deltas(shard);
             self.tracker.advance(position_us, out);
             self.needs_whole_delta = true;

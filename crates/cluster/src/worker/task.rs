@@ -5,6 +5,7 @@ use std::sync::Arc;
 use crosstap_conntrack::{Schedule, Scratch};
 use crosstap_export::{Chunk, Labels};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
+use crosstap_timing::CaptureTime;
 
 use super::envelope::Envelope;
 use super::output::Output;
@@ -40,7 +41,7 @@ pub(super) enum Work {
     Delta {
         loan: Loan,
         commit: CommitId,
-        position_us: u64,
+        position_us: CaptureTime,
         envelope: Envelope,
         extent: Extent,
     },
@@ -112,11 +113,12 @@ impl Task {
     /// As [`run`](Self::run), and tells `observe` the shard and the step whenever a tracker has taken in slices.
     ///
     /// A panic in one shard's work is contained, and all that it may have left half done is dropped.
-    pub fn run_observed(self, scratch: &mut Scratch, observe: impl FnOnce(ShardId, u64)) -> Finished {
+    pub fn run_observed(self, scratch: &mut Scratch, observe: impl FnOnce(ShardId, CaptureTime)) -> Finished {
         let Task { boot_nonce, schedule, work } = self;
         let result = match work {
             Work::Load { mut state, hash_key } => {
-                let result = contain(state.shard, 0, || Tables::load(&state, schedule, hash_key));
+                let result =
+                    contain(state.shard, CaptureTime::ZERO, || Tables::load(&state, schedule, hash_key));
                 state.deltas = Vec::new();
                 result.map(|result| Product::Loaded { state, result })
             }
@@ -199,7 +201,7 @@ impl Finished {
     }
 }
 
-fn contain<T>(shard: ShardId, step_start_us: u64, work: impl FnOnce() -> T) -> Result<T, Failure> {
+fn contain<T>(shard: ShardId, step_start_us: CaptureTime, work: impl FnOnce() -> T) -> Result<T, Failure> {
     crosstap_host::panic::contain(work).map_err(|reason| Failure {
         shard,
         reason,

@@ -1,15 +1,15 @@
 use bytes::Bytes;
 use crosstap_export::Exporter;
-use crosstap_export::layout::MINUTE_US;
 use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{Data, Part};
 use crosstap_slice::{Batcher, Sharding, Slice};
-use crosstap_timing::SECOND;
+use crosstap_timing::{MICROSECOND, MINUTE, Micros, SECOND};
 
 use super::*;
 use crate::state::{Command, Commit, Delta, ShardCommit, ShardFailure, ShardMode};
+use crosstap_export::layout::{minute_of, minute_start};
 
 const COMMIT: CommitId = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
 
@@ -24,7 +24,7 @@ impl Workers {
     }
 
     fn complete(&mut self, task: Task) {
-        self.finish(task.run(&mut Scratch::default()), 0);
+        self.finish(task.run(&mut Scratch::default()), Micros::ZERO);
     }
 
     fn cut(&mut self, commit: CommitId) {
@@ -36,7 +36,7 @@ impl Workers {
     fn cut_minutes(&mut self) -> Option<Vec<(u16, u64)>> {
         self.done.drain(..).find_map(|done| match done.outcome {
             Outcome::Cut(cut) => {
-                Some(cut.shards.iter().map(|cut| (cut.shard.0, cut.position_us / MINUTE_US)).collect())
+                Some(cut.shards.iter().map(|cut| (cut.shard.0, minute_of(cut.position_us))).collect())
             }
             _ => None,
         })
@@ -44,7 +44,7 @@ impl Workers {
 }
 
 /// It has loaded an empty shard at each of `positions_us`.
-fn worker(positions_us: &[u64]) -> Workers {
+fn worker(positions_us: &[CaptureTime]) -> Workers {
     let cluster = ClusterState::sample(positions_us);
     let mut worker = Workers::new(&cluster, [0; 16], &Tuning::with_usable_bytes(1 << 30));
     worker.handle(Job::Taps { taps: cluster.taps.clone(), labels: labels() });
@@ -62,15 +62,10 @@ fn last_outcome(worker: &mut Workers) -> Outcome {
 
 /// Tells every shard that the tap saw nothing in that minute.
 fn cover_minute(worker: &mut Workers, minute: u64) {
-    let part = |shard| Part {
-        shard,
-        covers_us: MINUTE_US,
-        gaps: Default::default(),
-        slice: Bytes::new(),
-        packets: 0,
-    };
+    let part =
+        |shard| Part { shard, covers_us: MINUTE, gaps: Default::default(), slice: Bytes::new(), packets: 0 };
     let parts = worker.shards.keys().copied().map(part).collect();
-    let data = Data { step_start_us: minute * MINUTE_US, settled_us: 0, parts };
+    let data = Data { step_start_us: minute_start(minute), settled_us: CaptureTime::ZERO, parts };
     worker.handle(Job::Data { tap: 0, incarnation: 1, data });
 }
 
@@ -78,17 +73,24 @@ fn cover_minute(worker: &mut Workers, minute: u64) {
 fn send_syn(worker: &mut Workers, shard: ShardId) {
     let [client, server] = ["10.0.0.1:40000", "10.0.0.2:80"].map(|end| end.parse().unwrap());
     let (key, sender) = FlowKey::of(client, server).unwrap();
-    let syn =
-        Packet { key, segment: Segment { time_us: 1, flags: Flags::SYN, sender, ..Segment::default() } };
+    let syn = Packet {
+        key,
+        segment: Segment {
+            time_us: CaptureTime::from_micros(1),
+            flags: Flags::SYN,
+            sender,
+            ..Segment::default()
+        },
+    };
     let mut batcher = Batcher::new(Sharding::new([0; 16], 1), SECOND);
     batcher.push(&syn);
-    batcher.advance(10 * SECOND);
+    batcher.advance(CaptureTime::from_secs(10));
     let Slice { packets, bytes: slice, .. } = batcher.poll_batch().unwrap().slices.remove(0);
     let parts = vec![Part { shard, covers_us: SECOND, gaps: Default::default(), slice, packets }];
     worker.handle(Job::Data {
         tap: 0,
         incarnation: 1,
-        data: Data { step_start_us: 0, settled_us: 0, parts },
+        data: Data { step_start_us: CaptureTime::ZERO, settled_us: CaptureTime::ZERO, parts },
     });
 }
 
@@ -99,25 +101,25 @@ fn pass_minute(worker: &mut Workers, minute: u64) {
 
 #[test]
 fn making_a_commit_counts_as_being_busy() {
-    let mut worker = worker(&[0]);
+    let mut worker = worker(&[CaptureTime::ZERO]);
     send_syn(&mut worker, ShardId(0));
     while worker.work() {}
     worker.begin_cut(COMMIT, Vec::new(), Vec::new(), Dates::default());
     while let Some(task) = worker.next_task() {
-        worker.finish(task.run(&mut Scratch::default()), 10);
+        worker.finish(task.run(&mut Scratch::default()), Micros::from_micros(10));
     }
-    assert_eq!(worker.effort.busy_us, 20, "for the delta, and for encoding the output");
+    assert_eq!(worker.effort.busy_us, Micros::from_micros(20), "for the delta, and for encoding the output");
 }
 
 #[test]
 fn a_slow_thread_holds_up_only_its_own_shard_and_the_cut() {
-    let mut worker = worker(&[0, 0, 0]);
+    let mut worker = worker(&[CaptureTime::ZERO, CaptureTime::ZERO, CaptureTime::ZERO]);
     cover_minute(&mut worker, 0);
     let slow = worker.next_task().unwrap();
     while worker.work() {}
     worker.cut(COMMIT);
     pass_minute(&mut worker, 1);
-    let minutes: Vec<_> = worker.shards.values().map(|shard| shard.position_us / MINUTE_US).collect();
+    let minutes: Vec<_> = worker.shards.values().map(|shard| minute_of(shard.position_us)).collect();
     assert_eq!((minutes, worker.cut_minutes()), (vec![1, 2, 2], None));
 
     worker.complete(slow);
@@ -129,7 +131,7 @@ fn a_slow_thread_holds_up_only_its_own_shard_and_the_cut() {
 
 #[test]
 fn a_task_from_before_a_reset_changes_nothing() {
-    let mut worker = worker(&[0]);
+    let mut worker = worker(&[CaptureTime::ZERO]);
     cover_minute(&mut worker, 0);
     let stale = worker.next_task().unwrap();
     worker.handle(Job::Reset { boot_nonce: 1 });
@@ -140,7 +142,7 @@ fn a_task_from_before_a_reset_changes_nothing() {
 
 #[test]
 fn a_search_gives_way_to_a_commit() {
-    let mut worker = worker(&[0, 0]);
+    let mut worker = worker(&[CaptureTime::ZERO, CaptureTime::ZERO]);
     let scan = &mut worker.scans().remove(0);
     pass_minute(&mut worker, 0);
     worker.begin_cut(COMMIT, Vec::new(), Vec::new(), Dates::default());
@@ -152,8 +154,9 @@ fn a_search_gives_way_to_a_commit() {
 #[test]
 fn each_of_more_than_65_536_files_has_an_id_of_its_own() {
     let mut exporter = Exporter::new(labels());
-    (1..=65_537).for_each(|minute| exporter.note_gap(0, minute * MINUTE_US..minute * MINUTE_US + 1));
-    let mut worker = worker(&[0]);
+    (1..=65_537)
+        .for_each(|minute| exporter.note_gap(0, minute_start(minute)..minute_start(minute) + MICROSECOND));
+    let mut worker = worker(&[CaptureTime::ZERO]);
     worker.handle(Job::Seal { commit: COMMIT, name: "n".into(), chunks: vec![exporter.cut()] });
     worker.work();
     let Outcome::Sealed(files) = last_outcome(&mut worker) else { panic!("nothing was sealed") };
@@ -162,17 +165,17 @@ fn each_of_more_than_65_536_files_has_an_id_of_its_own() {
 
 #[test]
 fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
-    let mut worker = worker(&[0]);
+    let mut worker = worker(&[CaptureTime::ZERO]);
     (0..1000).for_each(|minute| pass_minute(&mut worker, minute));
     let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
-    assert_eq!((progress.analysed_us, progress.urgent), (Some(MINUTES_PER_CUT as u64 * MINUTE_US), true));
+    assert_eq!((progress.analysed_us, progress.urgent), (Some(minute_start(MINUTES_PER_CUT as u64)), true));
     worker.cut(COMMIT);
     assert!(worker.work());
 }
 
 #[test]
 fn deltas_that_fill_the_output_budget_are_committed_though_no_packet_came() {
-    let mut worker = worker(&[0, 0]);
+    let mut worker = worker(&[CaptureTime::ZERO, CaptureTime::ZERO]);
     worker.output_budget_bytes = 1;
     pass_minute(&mut worker, 0);
     let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
@@ -183,29 +186,29 @@ fn deltas_that_fill_the_output_budget_are_committed_though_no_packet_came() {
 
 #[test]
 fn loading_a_shard_looks_at_no_other() {
-    let mut worker = worker(&[2 * MINUTE_US, 3 * MINUTE_US]);
+    let mut worker = worker(&[minute_start(2), minute_start(3)]);
     worker.shards.values_mut().for_each(|shard| shard.sizes.stats.dormant = 1);
     let state = ShardState {
         shard: ShardId(2),
-        position_us: MINUTE_US,
+        position_us: minute_start(1),
         deltas: Vec::new(),
         mode: ShardMode::Running,
     };
     worker.handle(Job::LoadShard(state));
     worker.work();
-    assert_eq!((worker.progress.analysed_us, worker.progress.load.dormant), (Some(MINUTE_US), 0));
+    assert_eq!((worker.progress.analysed_us, worker.progress.load.dormant), (Some(minute_start(1)), 0));
 }
 
 #[test]
 fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it_moves() {
-    let mut cluster = ClusterState::sample(&[0]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::ZERO]);
     let mut stored = BTreeMap::new();
     // A new worker loads the shard, does `job`, and commits. Gives how many connections it has found.
     let mut turn = |cluster: &mut ClusterState, job: &dyn Fn(&mut Workers)| {
         let (shard, &crate::state::Shard { position_us, assigned_version, ref chain, .. }) =
             cluster.shards().next().unwrap();
         let deltas = chain.iter().map(|delta| Bytes::clone(&stored[&delta.object.id])).collect();
-        let mut worker = worker(&[0]);
+        let mut worker = worker(&[CaptureTime::ZERO]);
         worker.handle(Job::Reset { boot_nonce: 0 });
         worker.handle(Job::LoadShard(ShardState { shard, position_us, deltas, mode: cluster.mode(shard) }));
         while worker.work() {}
@@ -244,7 +247,7 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
     }
     turn(&mut cluster, &|worker| pass_minute(worker, 0));
     cluster.administer_now(Admin::ResumeShards);
-    let wait = WaitReport { behind: vec![(0, MINUTE_US)], awaited: vec![0], ..WaitReport::default() };
+    let wait = WaitReport { behind: vec![(0, minute_start(1))], awaited: vec![0], ..WaitReport::default() };
     assert_eq!(turn(&mut cluster, &|worker| worker.handle(Job::Wait(wait.clone()))), 1);
     assert_eq!(cluster.member(COMMIT.node).last_commit, 3);
     assert_eq!(turn(&mut cluster, &|_| ()), 1, "the frozen connection is lost");
@@ -252,11 +255,11 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
 
 #[test]
 fn very_many_records_are_committed_before_the_other_shards_have_closed_theirs() {
-    let mut worker = worker(&[0; 3]);
+    let mut worker = worker(&[CaptureTime::ZERO; 3]);
     worker.records_per_cut = 2;
     (0..3).for_each(|shard| send_syn(&mut worker, ShardId(shard)));
     let mut taps = worker.taps.clone();
-    Arc::make_mut(&mut taps)[0].until_us = Some(SECOND);
+    Arc::make_mut(&mut taps)[0].until_us = Some(CaptureTime::from_secs(1));
     worker.handle(Job::Taps { taps, labels: labels() });
     assert_eq!([(); 2].map(|()| worker.work() && worker.progress.urgent), [false, true]);
     assert!(worker.has_work());

@@ -2,36 +2,38 @@
 
 use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
-use crosstap_timing::{EARLY_EXPORT_INTERVAL_US, EXPORT_LEAD_US, LONG_WAIT_US};
+use crosstap_timing::{
+    CaptureTime, EARLY_EXPORT_INTERVAL_US, EXPORT_LEAD_US, LONG_WAIT_US, Micros, WallTime,
+};
 use serde::{Deserialize, Serialize};
 
 /// What a node knows of the time, and its workers do not. Times are capture times.
 #[derive(Clone, Debug, Default)]
 pub struct WaitReport {
     /// The taps that have held records up for long, and still do, each with how far it has come.
-    pub behind: Vec<(TapId, u64)>,
+    pub behind: Vec<(TapId, CaptureTime)>,
     /// Those too, and the taps from whose waits any of the node's shards is catching up. That delays its others.
     pub awaited: Vec<TapId>,
     /// How far all live taps have come, if the node has had time to hear them.
-    pub reach_us: Option<u64>,
-    pub present_us: u64,
+    pub reach_us: Option<CaptureTime>,
+    pub present_us: CaptureTime,
     /// When the node started, or its last pause ended.
-    pub woke_us: u64,
+    pub woke_us: CaptureTime,
     pub due: Due,
     /// As `due.records_before_us`, for connections that were busy at their shard's position.
-    pub busy_before_us: u64,
+    pub busy_before_us: CaptureTime,
     /// Records of before this are not due yet, but the node is too far behind to close them until they are.
-    pub foreseen_before_us: u64,
+    pub foreseen_before_us: CaptureTime,
 }
 
 /// What a shard's next owner needs to date the deadlines of its open records, which no tap may be left to tell.
 #[derive(Clone, Debug, Default)]
 pub struct Dates {
     /// The least by which the slowest tap has trailed the wall clock.
-    pub least_lag_us: Option<u64>,
+    pub least_lag_us: Option<Micros>,
     /// The open batches that a wait has held up for much longer, in order: where each starts, and when its deadline began, by
     /// the wall clock. No later packet's began sooner.
-    pub held_us: Vec<(u64, u64)>,
+    pub held_us: Vec<(CaptureTime, WallTime)>,
 }
 
 /// A wait from which a shard has not caught up yet. It is committed with the shard, so the next owner goes on with it.
@@ -40,21 +42,21 @@ pub struct Wait {
     /// In ascending order. Empty if there is no such wait.
     pub taps: Vec<TapId>,
     /// These two are as last reported.
-    pub behind: Vec<(TapId, u64)>,
-    pub present_us: u64,
+    pub behind: Vec<(TapId, CaptureTime)>,
+    pub present_us: CaptureTime,
     /// The shard's position then.
-    position_us: u64,
+    position_us: CaptureTime,
 }
 
 impl Wait {
     /// Whether an outage followed a wait's last review, and was long enough to make records due by itself. The backlog
     /// is then the outage's. A tap that is still behind is named afresh.
-    pub fn has_lapsed(reviewed_us: u64, woke_us: u64) -> bool {
+    pub fn has_lapsed(reviewed_us: CaptureTime, woke_us: CaptureTime) -> bool {
         woke_us > reviewed_us + EXPORT_LEAD_US
     }
 
     /// Brings the wait up to date, and returns what a shard at `position_us` has to export now.
-    pub fn review(&mut self, report: &WaitReport, position_us: u64) -> Option<Due> {
+    pub fn review(&mut self, report: &WaitReport, position_us: CaptureTime) -> Option<Due> {
         if Wait::has_lapsed(self.present_us, report.woke_us) {
             *self = Wait::default();
         }
@@ -96,25 +98,28 @@ impl Wait {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crosstap_timing::SECOND;
 
     /// All taps that are not `behind` are at the 100th second.
     fn report(behind: &[TapId], due_s: u64) -> WaitReport {
-        let due = Due { records_before_us: due_s * SECOND, bookings_before_us: due_s * SECOND };
+        let due = Due {
+            records_before_us: CaptureTime::from_secs(due_s),
+            bookings_before_us: CaptureTime::from_secs(due_s),
+        };
         WaitReport {
-            behind: behind.iter().map(|&tap| (tap, 70 * SECOND)).collect(),
+            behind: behind.iter().map(|&tap| (tap, CaptureTime::from_secs(70))).collect(),
             awaited: behind.to_vec(),
-            reach_us: Some(100 * SECOND),
-            present_us: 100 * SECOND,
-            woke_us: 0,
+            reach_us: Some(CaptureTime::from_secs(100)),
+            present_us: CaptureTime::from_secs(100),
+            woke_us: CaptureTime::ZERO,
             due,
-            busy_before_us: (due_s - 1) * SECOND,
-            foreseen_before_us: 0,
+            busy_before_us: CaptureTime::from_secs(due_s - 1),
+            foreseen_before_us: CaptureTime::ZERO,
         }
     }
 
     fn due_s(wait: &mut Wait, report: &WaitReport, position_s: u64) -> Option<u64> {
-        wait.review(report, position_s * SECOND).map(|due| due.records_before_us / SECOND)
+        wait.review(report, CaptureTime::from_secs(position_s))
+            .map(|due| due.records_before_us.since_zero().as_secs())
     }
 
     #[test]
@@ -138,7 +143,7 @@ mod tests {
 
     #[test]
     fn what_is_foreseen_goes_with_what_is_due_unless_it_is_busy() {
-        let report = WaitReport { foreseen_before_us: 72 * SECOND, ..report(&[3], 68) };
+        let report = WaitReport { foreseen_before_us: CaptureTime::from_secs(72), ..report(&[3], 68) };
         assert_eq!(
             [75, 70].map(|position_s| due_s(&mut Wait::default(), &report, position_s)),
             [Some(72), Some(69)]
@@ -150,7 +155,8 @@ mod tests {
         for (woke_s, expected) in [(103, Some(74)), (110, None)] {
             let wait = &mut Wait::default();
             due_s(wait, &report(&[3], 69), 70);
-            let woken = WaitReport { reach_us: None, woke_us: woke_s * SECOND, ..report(&[], 74) };
+            let woken =
+                WaitReport { reach_us: None, woke_us: CaptureTime::from_secs(woke_s), ..report(&[], 74) };
             assert_eq!(due_s(wait, &woken, 80), expected);
         }
     }
@@ -158,9 +164,9 @@ mod tests {
     #[test]
     fn a_tap_is_no_longer_named_once_the_shard_stands_for_another() {
         let (wait, report) = (&mut Wait::default(), WaitReport { awaited: vec![1, 3], ..report(&[1], 74) });
-        wait.review(&report, 98 * SECOND);
+        wait.review(&report, CaptureTime::from_secs(98));
         assert_eq!(wait.taps, [1, 3]);
-        wait.review(&report, 100 * SECOND);
+        wait.review(&report, CaptureTime::from_secs(100));
         assert_eq!(wait.taps, [1]);
     }
 
@@ -168,7 +174,7 @@ mod tests {
     fn a_moved_shard_that_stands_for_a_silent_tap_forgets_the_taps_that_its_node_has() {
         let wait = &mut Wait { taps: vec![3], ..Wait::default() };
         for named in [&[1, 3][..], &[1]] {
-            wait.review(&report(&[1], 74), 80 * SECOND);
+            wait.review(&report(&[1], 74), CaptureTime::from_secs(80));
             assert_eq!(wait.taps, named);
         }
     }

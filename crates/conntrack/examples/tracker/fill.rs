@@ -3,14 +3,15 @@
 use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side};
 use crosstap_slice::Encoder;
+use crosstap_timing::{CaptureTime, Micros};
 use rand::prelude::*;
 
 use crate::{Cost, HASH_KEY, RULES};
 
-const STEP_US: u64 = 250_000;
+const STEP_US: Micros = Micros::from_millis(250);
 /// Soon enough to be in the same step, and too late for the connection to be brief.
-const RETRY_US: u64 = 120_000;
-const START_US: u64 = 1_800_000_000_000_000;
+const RETRY_US: Micros = Micros::from_millis(120);
+const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -86,7 +87,9 @@ pub fn run(args: &Args) {
         cost.total_ns as f64 / (open + records) as f64,
         cost.worst_ns as f64 / 1e6,
     );
-    trackers.iter_mut().for_each(|tracker| tracker.advance(u64::MAX, &mut |_: &crosstap_record::Record| {}));
+    trackers
+        .iter_mut()
+        .for_each(|tracker| tracker.advance(CaptureTime::MAX, &mut |_: &crosstap_record::Record| {}));
     println!(
         "after expiry: {} B counted a shard, {} MB still resident",
         trackers[0].memory_bytes(),
@@ -94,7 +97,7 @@ pub fn run(args: &Args) {
     );
 }
 
-fn connect(args: &Args, rng: &mut StdRng, time_us: u64, packets: &mut Vec<Packet>) {
+fn connect(args: &Args, rng: &mut StdRng, time_us: CaptureTime, packets: &mut Vec<Packet>) {
     let key = if rng.random_bool(args.ipv6) { FlowKey::V6(rng.random()) } else { FlowKey::V4(rng.random()) };
     let key = if args.one_key { FlowKey::V4([1; 12]) } else { key };
     let [client, server]: [u32; 2] = rng.random::<[u32; 2]>().map(|isn| isn >> 1);
@@ -104,11 +107,11 @@ fn connect(args: &Args, rng: &mut StdRng, time_us: u64, packets: &mut Vec<Packet
         (Side::Low, Flags::ACK, client + 1, server + 1, 500),
         (Side::High, Flags::ACK, server + 1, client + 501, 1400),
     ];
-    let sent: &[(usize, u64)] = match args.kind {
-        Kind::HalfOpen => &[(0, 0)],
-        Kind::Answered => &[(0, 0), (1, 0)],
-        Kind::Retried => &[(0, 0), (0, RETRY_US)],
-        Kind::Established => &[(0, 0), (1, 0), (2, 0), (3, 0)],
+    let sent: &[(usize, Micros)] = match args.kind {
+        Kind::HalfOpen => &[(0, Micros::ZERO)],
+        Kind::Answered => &[(0, Micros::ZERO), (1, Micros::ZERO)],
+        Kind::Retried => &[(0, Micros::ZERO), (0, RETRY_US)],
+        Kind::Established => &[(0, Micros::ZERO), (1, Micros::ZERO), (2, Micros::ZERO), (3, Micros::ZERO)],
     };
     for &(line, later_us) in sent {
         let ((sender, flags, seq, ack, len), time_us) = (script[line], time_us + later_us);

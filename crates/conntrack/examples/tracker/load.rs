@@ -11,6 +11,7 @@ use crosstap_export::{Exporter, Labels};
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, Ending, Handshake, LinkBooking, PartialReason, Record, RecordBatch};
 use crosstap_slice::{Feed, Sharding, Slice};
+use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Profile, Traffic};
 
 use crate::{Cost, HASH_KEY, RULES};
@@ -50,15 +51,15 @@ pub struct Args {
 type StepSlices = Vec<(TapId, Slice)>;
 
 pub fn run(args: &Args) {
-    let step_us = args.step.as_micros() as u64;
+    let step_us = Micros::from_duration(args.step);
     let first_us = crosstap_slice::Grid::new(step_us).floor(args.profile.start_us());
-    let starts_us: Vec<u64> = (first_us..args.profile.end_us()).step_by(step_us as usize).collect();
+    let starts_us: Vec<CaptureTime> = first_us.steps_until(args.profile.end_us(), step_us).collect();
     let feeds: Vec<_> = (0..args.threads).map(|thread| generate(args, thread, starts_us.clone())).collect();
     let mut nodes: Vec<_> = args.commit.iter().map(|&interval| Node::new(args, interval)).collect();
     let mut scratch = Scratch::default();
     let (mut packets, mut warm_packets) = (0, 0);
     for &start_us in &starts_us {
-        if start_us - first_us == args.warm_up.as_micros() as u64 {
+        if start_us - first_us == Micros::from_duration(args.warm_up) {
             warm_packets = packets;
             nodes.iter_mut().for_each(|node| node.totals = Totals::default());
         }
@@ -86,41 +87,47 @@ pub fn run(args: &Args) {
         node.report((packets - warm_packets) as f64, seconds);
         if let Some(dir) = &args.dump {
             for (taken_us, delta) in &node.shards[0].deltas {
-                std::fs::write(dir.join(format!("{}ms-{taken_us}", node.commit_us / 1000)), delta).unwrap();
+                std::fs::write(
+                    dir.join(format!("{}ms-{}", node.commit_us.as_millis(), taken_us.as_micros())),
+                    delta,
+                )
+                .unwrap();
             }
         }
         for shard in &mut node.shards {
             let mut out =
                 Export { totals: &mut node.totals, sightings: &mut node.sightings, exporter: &mut None };
-            shard.tracker.finish(u64::MAX, &mut out);
+            shard.tracker.finish(CaptureTime::MAX, &mut out);
         }
         assert_eq!(node.sightings, packets, "every packet is in one record");
     }
 }
 
 /// Starts a thread that sends its share of the taps' slices, a step at a time.
-fn generate(args: &Args, thread: usize, starts_us: Vec<u64>) -> Receiver<StepSlices> {
+fn generate(args: &Args, thread: usize, starts_us: Vec<CaptureTime>) -> Receiver<StepSlices> {
     let (sender, receiver) = sync_channel(4);
-    let (profile, threads, step_us) = (args.profile.clone(), args.threads, args.step.as_micros() as u64);
+    let (profile, threads, step_us) = (args.profile.clone(), args.threads, Micros::from_duration(args.step));
     let sharding = Sharding::new(HASH_KEY, args.shards);
     std::thread::spawn(move || {
         let traffic = Traffic::new(&profile);
         let mut taps: Vec<_> = (thread..profile.taps())
             .step_by(threads)
-            .map(|tap| (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_us), 0))
+            .map(|tap| {
+                (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_us), CaptureTime::ZERO)
+            })
             .collect();
         let mut block = Block::default();
         let mut ready: Vec<StepSlices> = vec![Vec::new(); starts_us.len()];
         for (step, start_us) in starts_us.iter().enumerate() {
             for (tap, source, feed, sealed_us) in &mut taps {
-                while *sealed_us < start_us + step_us {
+                while *sealed_us < *start_us + step_us {
                     if source.fill(&mut block) {
                         block.frames().for_each(|frame| feed.push(&frame, false));
                         feed.batcher.advance(block.watermark_us());
                         *sealed_us = block.watermark_us();
                     } else {
                         feed.batcher.finish();
-                        *sealed_us = u64::MAX;
+                        *sealed_us = CaptureTime::MAX;
                     }
                 }
                 while let Some(batch) = feed.batcher.poll_batch() {
@@ -138,7 +145,7 @@ fn generate(args: &Args, thread: usize, starts_us: Vec<u64>) -> Receiver<StepSli
 
 struct Node {
     rules: Rules,
-    commit_us: u64,
+    commit_us: Micros,
     shards: Vec<Shard>,
     exporter: Option<Exporter>,
     sightings: u64,
@@ -173,7 +180,7 @@ impl Output for Export<'_> {
 struct Shard {
     tracker: Tracker,
     /// Kept for the first shard only, to time its restore.
-    deltas: VecDeque<(u64, Vec<u8>)>,
+    deltas: VecDeque<(CaptureTime, Vec<u8>)>,
 }
 
 #[derive(Default)]
@@ -217,7 +224,7 @@ fn sightings(record: &Record) -> u64 {
 
 impl Node {
     fn new(args: &Args, commit: Duration) -> Node {
-        let rules = Rules { resume_window_us: args.resume_window.as_micros() as u64, ..RULES };
+        let rules = Rules { resume_window_us: Micros::from_duration(args.resume_window), ..RULES };
         let shards = (0..args.shards).map(|shard| {
             let mut tracker = Tracker::new(rules, HASH_KEY);
             tracker.keep_deltas();
@@ -231,14 +238,14 @@ impl Node {
                 .export
                 .then(|| Exporter::new(Labels::new(taps.collect(), Default::default()).into())),
             rules,
-            commit_us: commit.as_micros() as u64,
+            commit_us: Micros::from_duration(commit),
             shards: shards.collect(),
             sightings: 0,
             totals: Totals::default(),
         }
     }
 
-    fn step(&mut self, scratch: &mut Scratch, step: std::ops::Range<u64>, slices: &StepSlices) {
+    fn step(&mut self, scratch: &mut Scratch, step: std::ops::Range<CaptureTime>, slices: &StepSlices) {
         let totals = &mut self.totals;
         let [mut analyse, mut advance] = [&mut totals.analyse, &mut totals.advance].map(std::mem::take);
         let (mut delta, earlier_bytes) = (Vec::new(), totals.delta_bytes);
@@ -256,7 +263,7 @@ impl Node {
                 totals.delta_bytes += delta.len();
                 if number == 0 {
                     deltas.push_back((step.end, delta.clone()));
-                    deltas.retain(|(taken_us, _)| taken_us + RULES.idle_timeout_us > step.end);
+                    deltas.retain(|(taken_us, _)| *taken_us + RULES.idle_timeout_us > step.end);
                 }
             }
         }
@@ -272,7 +279,7 @@ impl Node {
         let Totals { analyse, advance, delta, cut, records, .. } = &self.totals;
         let shards = self.shards.len() as f64;
         let total_ns = (analyse.total_ns + advance.total_ns + delta.total_ns + cut.total_ns) as f64;
-        println!("commit every {} ms", self.commit_us / 1000);
+        println!("commit every {} ms", self.commit_us.as_millis());
         println!("  {:.1} ns a packet, {:.0} ns a record", total_ns / packets, total_ns / *records as f64);
         for (name, cost) in [("analyse", analyse), ("advance", advance), ("delta", delta), ("files", cut)] {
             let (ns, worst_ms) = (cost.total_ns as f64, cost.worst_ns as f64 / 1e6);
@@ -290,7 +297,7 @@ impl Node {
             bytes / *records as f64,
             self.totals.estimated_bytes as f64 / bytes,
         );
-        let mean_bytes = bytes / seconds * self.commit_us as f64 / 1e6;
+        let mean_bytes = bytes / seconds * self.commit_us.as_secs_f64();
         println!(
             "  the largest commit has {:.2} times the mean",
             self.totals.most_delta_bytes as f64 / mean_bytes

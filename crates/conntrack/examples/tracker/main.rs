@@ -8,13 +8,17 @@ mod load;
 
 use clap::Parser;
 use crosstap_conntrack::Rules;
+use crosstap_timing::Micros;
 
 /// The same as in the `crosstap` binary.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const RULES: Rules =
-    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::from_millis(250),
+};
 const HASH_KEY: [u8; 16] = *b"benchmark secret";
 
 #[derive(Parser)]

@@ -1,6 +1,7 @@
 //! What a connection had done when it was last booked.
 
 use crosstap_record::{Handshake, Outcome, Path, Record, Taps, Traffic};
+use crosstap_timing::Micros;
 use serde::{Deserialize, Serialize};
 
 use crate::cpu::set_bits;
@@ -8,7 +9,7 @@ use crate::cpu::set_bits;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Baseline {
     /// From the connection's first packet to the last that was booked.
-    pub age_us: u64,
+    pub age_us: Micros,
     /// Later packets can show that the roles are the other way round.
     pub client_is_lower: bool,
     /// How it is counted, if that may still be replaced.
@@ -22,7 +23,7 @@ pub(crate) struct Baseline {
 impl Baseline {
     pub fn of(record: &Record, rtt_samples: (u64, u32), attempt: Option<Outcome>) -> Baseline {
         Baseline {
-            age_us: record.last_seen_us.saturating_sub(record.first_seen_us),
+            age_us: record.last_seen_us.saturating_since(record.first_seen_us),
             client_is_lower: record.client < record.server,
             attempt,
             traffic: Traffic::of(record),
@@ -123,7 +124,7 @@ const HEAD_NUMBERS: usize = 5;
 struct Head<T> {
     /// From the lowest bit: `client_is_lower`, whether there is an attempt, its path and its handshake.
     flags: u8,
-    age_us: u64,
+    age_us: Micros,
     taps: [T; 2],
     nonzero: u32,
 }

@@ -9,14 +9,14 @@ use crosstap_record::{
     Booking, Direction, Ending, Handshake, Opening, Outcome, Output, PartialScope, Path, Record,
 };
 use crosstap_tcp::Connection;
+use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 use super::baseline::Baseline;
-use super::lines::MINUTE_US;
 use crate::table::entry::{Counted, Tracked};
 
 /// Only a connection from version 1's state is older than this when it is counted. It counts in the present, or
 /// every commit after the upgrade would write into days of minutes.
-const OLDEST_US: u64 = 2 * MINUTE_US;
+const OLDEST_US: Micros = MINUTE.times(2);
 
 const UNSCALED_WINDOW_BYTES: u32 = u16::MAX as u32;
 
@@ -44,7 +44,7 @@ pub(super) fn first(
         opening = opening.map(|opening| Opening { may_be_two_way: may_be_two_way(record), ..opening });
     }
     let time_us = first_time_us(record);
-    match traffic.filter(|traffic| traffic.time_us / MINUTE_US == time_us / MINUTE_US) {
+    match traffic.filter(|traffic| traffic.time_us.floor(MINUTE) == time_us.floor(MINUTE)) {
         Some(traffic) => traffic.counted = opening,
         None => out.book(&Booking { time_us, scope, counted: opening, ..Booking::blank(record) }),
     }
@@ -120,15 +120,15 @@ pub(super) fn outcome(conn: &impl Tracked, record: &Record) -> Option<Outcome> {
 }
 
 #[inline(always)]
-pub(super) fn first_time_us(record: &Record) -> u64 {
-    let is_old = record.last_seen_us.saturating_sub(record.first_seen_us) > OLDEST_US;
+pub(super) fn first_time_us(record: &Record) -> CaptureTime {
+    let is_old = record.last_seen_us.saturating_since(record.first_seen_us) > OLDEST_US;
     if is_old { record.last_seen_us } else { record.first_seen_us }
 }
 
 fn take_back(
     record: &Record,
     old: &Outcome,
-    (time_us, scope, is_turned): (u64, Option<PartialScope>, bool),
+    (time_us, scope, is_turned): (CaptureTime, Option<PartialScope>, bool),
     out: &mut dyn Output,
 ) {
     let (client, server) =

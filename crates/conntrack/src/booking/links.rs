@@ -5,6 +5,7 @@ use crosstap_record::{
     Booking, Direction, LinkBooking, Output, PartialScope, Passage, Passages, Record, RttTerms, Traffic,
 };
 use crosstap_tcp::{BookedDirection, Connection, Rules};
+use crosstap_timing::CaptureTime;
 
 /// What a connection has booked for its links in one period. It is large, so it is filled in place.
 #[derive(Default)]
@@ -23,14 +24,14 @@ impl Links {
         connection: &Connection,
         record: &Record,
         period: &mut Booking,
-        line_us: u64,
+        line_us: CaptureTime,
         rules: &Rules,
         out: &mut dyn Output,
     ) {
         let client = if record.client < record.server { Side::Low } else { Side::High };
         // Loss that waited would be booked with the next period, which may not be left out.
         let is_left_out = period.scope == Some(PartialScope::OwnTaps);
-        let open_after_us = if is_left_out { u64::MAX } else { line_us };
+        let open_after_us = if is_left_out { CaptureTime::MAX } else { line_us };
         let direction = |sender, own: &Direction, traffic: &Traffic| {
             let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
             BookedDirection { sender, packets, counts_loss: own.lost_between_taps.is_some(), open_after_us }

@@ -18,10 +18,10 @@ mod traffic;
 
 use crosstap_record::{Booking, Output, PartialScope, Record};
 use crosstap_tcp::{Connection, Rules};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
 pub(crate) use self::baseline::Baseline;
-use self::lines::{MINUTE_US, line_us, next_line_us};
+use self::lines::{line_us, next_line_us};
 use self::links::Links;
 use crate::event::Closed;
 use crate::marks::Marks;
@@ -32,7 +32,7 @@ use crate::table::entry::{Counted, Entry, Full, Tracked};
 
 /// What a gap hid shows when it is acknowledged or retransmitted: a round trip later, and at most this much more
 /// (RFC 6298, section 2.4).
-const SHOWS_WITHIN_US: u64 = SECOND;
+const SHOWS_WITHIN_US: Micros = SECOND;
 
 impl<const N: usize, S: Tracked> Entry<N, S> {
     /// The baseline of an entry that is booked up to date.
@@ -65,13 +65,13 @@ pub(crate) fn booked_up_to(conn: &impl Tracked, counted: Counted, record: &Recor
 /// The circumstances of a booking.
 #[derive(Clone, Copy)]
 struct Occasion {
-    now_us: u64,
+    now_us: CaptureTime,
     /// The scope of all that the record holds.
     whole: Option<PartialScope>,
     /// Whether the count may wait for a later booking.
     can_wait: bool,
-    /// Up to which the other connections have been booked. `u64::MAX` if this one closes.
-    line_us: u64,
+    /// Up to which the other connections have been booked. `CaptureTime::MAX` if this one closes.
+    line_us: CaptureTime,
 }
 
 /// Books entries. It is made for one piece of work, from the parts of a tracker that booking may touch.
@@ -94,16 +94,16 @@ impl<'a> Bookkeeper<'a> {
     }
 
     /// Books what an entry has from earlier periods, before its key gets a packet at `now_us`.
-    pub fn book_overdue<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now_us: u64) {
+    pub fn book_overdue<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now_us: CaptureTime) {
         // A step may reach past a line whose sweep is still to come. The result must be that sweep's.
         self.book_lines(entry, now_us);
         let is_open = now_us < self.time.deadline_us(entry.conn.last_seen_us());
-        let is_first_minute = entry.conn.first_seen_us() / MINUTE_US == now_us / MINUTE_US;
+        let is_first_minute = entry.conn.first_seen_us().floor(MINUTE) == now_us.floor(MINUTE);
         let can_wait = entry.reasons.counted() == Counted::No
             && now_us < entry.count_line_us()
             && (is_first_minute || entry.conn.baseline().is_some());
         if is_open && entry.has_unbooked() && !can_wait {
-            self.book(entry, None, now_us + 1);
+            self.book(entry, None, now_us + MICROSECOND);
         }
     }
 
@@ -113,19 +113,24 @@ impl<'a> Bookkeeper<'a> {
     }
 
     /// Adds to an entry's baseline what another has `booked`, whose packets it takes over at `now_us`.
-    pub fn inherit<const N: usize>(&mut self, entry: &mut Entry<N, Full>, booked: &Baseline, now_us: u64) {
+    pub fn inherit<const N: usize>(
+        &mut self,
+        entry: &mut Entry<N, Full>,
+        booked: &Baseline,
+        now_us: CaptureTime,
+    ) {
         let mut own = entry.booked(&entry.record(self.time.rules()), self.baselines).unwrap_or_default();
         own.add_traffic(booked);
         entry.conn.baseline = Some(self.store_baseline(&own, now_us));
     }
 
     /// Keeps a baseline until the sweep after `now_us` and after every packet so far.
-    fn store_baseline(&mut self, baseline: &Baseline, now_us: u64) -> Place {
+    fn store_baseline(&mut self, baseline: &Baseline, now_us: CaptureTime) -> Place {
         baseline.encode(|bytes| self.baselines.add(bytes, next_line_us(now_us.max(self.time.clock_us()))))
     }
 
     /// Books an entry as the sweeps after the horizon do, up to `until_us`.
-    pub fn book_lines<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, until_us: u64) {
+    pub fn book_lines<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, until_us: CaptureTime) {
         let mut after_us = self.time.horizon_us();
         while let Some(line_us) =
             entry.sweep_line_us(after_us, self.time).filter(|&line_us| line_us <= until_us)
@@ -141,14 +146,14 @@ impl<'a> Bookkeeper<'a> {
         &mut self,
         entry: &mut Entry<N, S>,
         before: Option<&Baseline>,
-        now_us: u64,
+        now_us: CaptureTime,
     ) {
         let can_wait = now_us < entry.count_line_us() && entry.conn.connection().is_some();
         self.book_open(entry, before, now_us, can_wait);
     }
 
     /// Books an open entry up to `now_us`, and counts it however young it is.
-    pub fn book_all<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now_us: u64) {
+    pub fn book_all<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now_us: CaptureTime) {
         self.book_open(entry, None, now_us, false);
     }
 
@@ -156,7 +161,7 @@ impl<'a> Bookkeeper<'a> {
         &mut self,
         entry: &mut Entry<N, S>,
         before: Option<&Baseline>,
-        now_us: u64,
+        now_us: CaptureTime,
         can_wait: bool,
     ) {
         let record = entry.record(self.time.rules());
@@ -193,12 +198,19 @@ impl<'a> Bookkeeper<'a> {
             if let Some(connection) = entry.conn.connection().filter(|_| has_loss) {
                 let (traffic, rtt) = Default::default();
                 let mut period = Booking { scope: whole, counted: None, traffic, rtt, ..Booking::of(record) };
-                Links::default().book(connection, record, &mut period, u64::MAX, self.time.rules(), self.out);
+                Links::default().book(
+                    connection,
+                    record,
+                    &mut period,
+                    CaptureTime::MAX,
+                    self.time.rules(),
+                    self.out,
+                );
             }
             counted
         } else {
             let baseline = entry.booked(record, self.baselines);
-            let occasion = Occasion { now_us: closed_us, whole, can_wait: false, line_us: u64::MAX };
+            let occasion = Occasion { now_us: closed_us, whole, can_wait: false, line_us: CaptureTime::MAX };
             self.book_record(entry, record, baseline.as_ref(), occasion, &mut Links::default())
         };
         match counted {
@@ -231,7 +243,7 @@ impl<'a> Bookkeeper<'a> {
                 true => Counted::No,
                 false => count::first(
                     record,
-                    (whole, now_us < entry.count_line_us() && line_us != u64::MAX),
+                    (whole, now_us < entry.count_line_us() && line_us != CaptureTime::MAX),
                     baseline.is_none().then_some(&mut booking),
                     self.out,
                 ),
@@ -248,7 +260,7 @@ impl<'a> Bookkeeper<'a> {
             links.book(connection, record, &mut booking, line_us, self.time.rules(), self.out);
         }
         let time_us = count::first_time_us(record);
-        if time_us / MINUTE_US != booking.time_us / MINUTE_US && traffic::has_attempts_packets(&booking) {
+        if time_us.floor(MINUTE) != booking.time_us.floor(MINUTE) && traffic::has_attempts_packets(&booking) {
             let traffic = traffic::take_retries(&mut booking);
             self.out.book(&Booking { time_us, traffic, rtt: Default::default(), ..booking });
         }
@@ -259,13 +271,18 @@ impl<'a> Bookkeeper<'a> {
     }
 
     /// The scope of all that a record holds at `now_us`.
-    fn whole_scope(&mut self, conn: &impl Tracked, record: &Record, now_us: u64) -> Option<PartialScope> {
+    fn whole_scope(
+        &mut self,
+        conn: &impl Tracked,
+        record: &Record,
+        now_us: CaptureTime,
+    ) -> Option<PartialScope> {
         self.marks.scope(conn, record, self.whole_since_us(conn, record)..now_us)
     }
 
     /// A later piece's record is partial if any piece before it was, which would leave a connection out for good,
     /// so its bookings look back only over the last silence.
-    fn whole_since_us(&self, conn: &impl Tracked, record: &Record) -> u64 {
+    fn whole_since_us(&self, conn: &impl Tracked, record: &Record) -> CaptureTime {
         let silent_since_us = conn.connection().and_then(Connection::silent_since_us);
         silent_since_us.unwrap_or_else(|| self.time.silent_before_us(exposure_us(conn, record, self.time)))
     }
@@ -277,10 +294,11 @@ impl<'a> Bookkeeper<'a> {
         conn: &impl Tracked,
         record: &Record,
         baseline: &Baseline,
-        now_us: u64,
+        now_us: CaptureTime,
     ) -> Option<PartialScope> {
         let booked_us = record.first_seen_us.saturating_add(baseline.age_us);
-        let since_us = booked_us.saturating_sub(SHOWS_WITHIN_US + u64::from(record.rtt_max_us.unwrap_or(0)));
+        let since_us =
+            booked_us.saturating_sub(SHOWS_WITHIN_US + Micros::from_narrow(record.rtt_max_us.unwrap_or(0)));
         self.marks.scope(conn, record, since_us.max(self.whole_since_us(conn, record))..now_us)
     }
 
@@ -288,14 +306,14 @@ impl<'a> Bookkeeper<'a> {
     pub fn withdraw<const N: usize, S: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
-        now_us: u64,
+        now_us: CaptureTime,
     ) -> Option<Baseline> {
         let record = entry.record(self.time.rules());
         let baseline = entry.booked(&record, self.baselines)?;
         let scope = match entry.reasons.counted() {
             Counted::No => return Some(baseline),
             Counted::AsAttempt(scope) => scope,
-            Counted::Finally => self.whole_scope(&entry.conn, &record, now_us + 1),
+            Counted::Finally => self.whole_scope(&entry.conn, &record, now_us + MICROSECOND),
         };
         count::withdraw(&record, &baseline, scope, self.out);
         Some(baseline)

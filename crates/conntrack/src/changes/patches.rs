@@ -17,8 +17,9 @@
 use std::num::NonZeroU32;
 
 use crosstap_tcp::{Code, FlatState};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::bytes::{put, put_with_length, take, take_with_length};
+use crate::bytes::{put, put_times, put_with_length, take, take_times, take_with_length};
 use crate::schedule::timeline::Timeline;
 use crate::table::arena::{Arena, Place};
 use crate::table::entry::{EarlyReasons, Full};
@@ -39,7 +40,7 @@ const MOST_STEPS: u32 = 2;
 #[derive(Default)]
 pub(crate) struct Patches {
     /// The end of the round. Zero from then until the next delta, and unless deltas are kept.
-    until_us: u64,
+    until_us: CaptureTime,
     /// How far this tracker's rounds are shifted, in 65,536ths of one.
     phase: u16,
     /// The first serial of the delta that began the round.
@@ -65,7 +66,7 @@ pub(crate) struct Unpatched {
     slot: u32,
     serial: NonZeroU32,
     reasons: EarlyReasons,
-    exposed_since_us: u64,
+    exposed_since_us: CaptureTime,
     baseline: Option<Place>,
 }
 
@@ -79,7 +80,7 @@ impl Patches {
 
     /// The caller sees to it that the next delta stores every patched connection whole.
     pub fn end_round(&mut self) {
-        (self.until_us, self.log) = (0, Vec::new());
+        (self.until_us, self.log) = (CaptureTime::ZERO, Vec::new());
     }
 
     /// Called before a connection changes. `None` if it must be stored whole.
@@ -166,26 +167,27 @@ impl Patches {
 
     /// Whether there is a round that is over by `horizon_us`.
     #[inline]
-    pub fn end_by(&self, horizon_us: u64) -> bool {
-        (1..=horizon_us).contains(&self.until_us)
+    pub fn end_by(&self, horizon_us: CaptureTime) -> bool {
+        self.until_us != CaptureTime::ZERO && self.until_us <= horizon_us
     }
 
     /// Writes the patches of a delta at `horizon_us`, before its entries.
-    pub fn put(&mut self, horizon_us: u64, idle_timeout_us: u64, out: &mut Vec<u8>) {
+    pub fn put(&mut self, horizon_us: CaptureTime, idle_timeout_us: Micros, out: &mut Vec<u8>) {
         self.steps = [0, self.steps[0]];
         self.before.set_typical(horizon_us);
-        if self.until_us == 0 {
+        if self.until_us == CaptureTime::ZERO {
             // A connection that was last seen up to a ninth of the timeout before a round can have patches all through it.
-            let round_us = (idle_timeout_us - idle_timeout_us / 9).max(1);
-            let shifted_us = horizon_us.wrapping_add((round_us >> u16::BITS) * u64::from(self.phase));
+            let round_us = (idle_timeout_us - idle_timeout_us / 9).max(MICROSECOND);
+            let shifted_us = horizon_us.wrapping_add(round_us / (1 << u16::BITS) * u64::from(self.phase));
             self.round_serial = self.next_serial;
-            self.until_us = horizon_us.saturating_add(round_us - shifted_us % round_us);
+            self.until_us = horizon_us.saturating_add(round_us - shifted_us.since_zero() % round_us);
         }
         let log = std::mem::take(&mut self.log);
         if !log.is_empty() {
             self.expected_bytes = log.len();
         }
-        put(out, [self.until_us, self.round_serial.into(), self.next_serial.into(), log.len() as u64]);
+        put_times(out, [self.until_us]);
+        put(out, [self.round_serial.into(), self.next_serial.into(), log.len() as u64]);
         out.extend_from_slice(&log);
     }
 
@@ -202,7 +204,7 @@ impl Patches {
 #[derive(Clone, Copy)]
 pub(crate) struct StoredPatches<'a> {
     version: u8,
-    until_us: u64,
+    until_us: CaptureTime,
     round_serial: u32,
     first_serial: u32,
     log: &'a [u8],
@@ -210,7 +212,8 @@ pub(crate) struct StoredPatches<'a> {
 
 impl<'a> StoredPatches<'a> {
     pub fn take(input: &mut &'a [u8], version: u8) -> Option<Self> {
-        let [until_us, round_serial, first_serial, len] = take(input)?;
+        let [until_us] = take_times(input)?;
+        let [round_serial, first_serial, len] = take(input)?;
         let log = input.split_off(..usize::try_from(len).ok()?)?;
         Some(StoredPatches {
             version,

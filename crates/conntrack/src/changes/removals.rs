@@ -1,31 +1,33 @@
 //! The connections that were removed before their idle timeout, which a restore must not bring back.
 
+use crosstap_timing::CaptureTime;
+
 use crate::table::entry::{Compact, Entry, EvictionRank, Tracked};
 
 /// The removals since the last delta.
 #[derive(Default)]
 pub(crate) struct Removals {
     /// No delta holds a connection that began at or after this time. Zero unless deltas are kept.
-    stored_before_us: u64,
+    stored_before_us: CaptureTime,
     /// Every compact and every full entry last seen before these times is gone. Eviction takes the oldest
     /// first, so two numbers stand for nearly all its removals.
-    before_us: [u64; 2],
+    before_us: [CaptureTime; 2],
     /// Key and sibling id of each of the rest, for IPv4 and IPv6.
     named: [Vec<u8>; 2],
 }
 
 impl Removals {
     /// None yet, after a delta that has every packet before `clock_us`.
-    pub fn since(clock_us: u64) -> Removals {
+    pub fn since(clock_us: CaptureTime) -> Removals {
         Removals { stored_before_us: clock_us, ..Removals::default() }
     }
 
-    pub fn since_us(&self) -> u64 {
+    pub fn since_us(&self) -> CaptureTime {
         self.stored_before_us
     }
 
     /// For compact and for full entries: those last seen before this time are gone.
-    pub fn before_us(&self) -> [u64; 2] {
+    pub fn before_us(&self) -> [CaptureTime; 2] {
         self.before_us
     }
 
@@ -54,7 +56,7 @@ impl Removals {
     }
 
     /// Notes that all connections of lower rank are gone, and those of `rank` last seen before `time_us`.
-    pub fn gone_before(&mut self, rank: EvictionRank, time_us: u64) {
+    pub fn gone_before(&mut self, rank: EvictionRank, time_us: CaptureTime) {
         let forms = match rank {
             EvictionRank::Stray => 0,
             EvictionRank::HalfOpen | EvictionRank::Closed => 1,

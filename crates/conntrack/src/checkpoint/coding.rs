@@ -3,9 +3,10 @@
 use std::num::NonZeroU32;
 
 use crosstap_tcp::{Code, Connection, FIRST_FLAT_VERSION, FlatState, HalfOpen, Rules, STATE_VERSION};
+use crosstap_timing::CaptureTime;
 
 use crate::booking::{Baseline, booked_up_to};
-use crate::bytes::{put, put_with_length, take, take_with_length};
+use crate::bytes::{put_times, put_with_length, take_times, take_with_length};
 use crate::changes::patches::{Patch, Patches};
 use crate::table::Stored;
 use crate::table::arena::Arena;
@@ -27,7 +28,7 @@ pub(super) trait Coded: Stored {
     fn decode(
         body: &[u8],
         reasons: &mut EarlyReasons,
-        exposed_since_us: Option<u64>,
+        exposed_since_us: Option<CaptureTime>,
         source: &mut Source,
     ) -> Option<Self>;
 }
@@ -38,7 +39,7 @@ pub(super) struct Source<'a> {
     pub rules: &'a Rules,
     pub version: u8,
     /// That of its delta.
-    pub horizon_us: u64,
+    pub horizon_us: CaptureTime,
     pub serial: Option<NonZeroU32>,
     pub patches: &'a [Patch<'a>],
     /// Working memory.
@@ -58,7 +59,7 @@ impl Coded for Compact {
     fn decode(
         mut body: &[u8],
         _: &mut EarlyReasons,
-        exposed_since_us: Option<u64>,
+        exposed_since_us: Option<CaptureTime>,
         source: &mut Source,
     ) -> Option<Compact> {
         HalfOpen::decode(&mut body, source.version)
@@ -82,7 +83,7 @@ impl Coded for Full {
     fn decode(
         mut body: &[u8],
         reasons: &mut EarlyReasons,
-        exposed_since_us: Option<u64>,
+        exposed_since_us: Option<CaptureTime>,
         source: &mut Source,
     ) -> Option<Full> {
         let Source { key, rules, version, horizon_us, serial, patches, ref mut flat, ref mut baseline } =
@@ -138,7 +139,7 @@ pub(super) fn put_entry<const N: usize, S: Coded>(
             out.push(entry.reasons.0);
         }
         if has_exposure {
-            put(out, [entry.conn.exposed_since_us()]);
+            put_times(out, [entry.conn.exposed_since_us()]);
         }
         entry.conn.encode(patches, out);
         if let Some(baseline) = entry.conn.baseline().and_then(|place| baselines.get(place)) {
@@ -170,7 +171,8 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
         let body = &mut { self.body };
         let mut reasons =
             EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
-        let exposed_since_us = if self.head & HAS_EXPOSURE != 0 { Some(take::<1>(body)?[0]) } else { None };
+        let exposed_since_us =
+            if self.head & HAS_EXPOSURE != 0 { Some(take_times::<1>(body)?[0]) } else { None };
         source.baseline.clear();
         let conn = S::decode(body, &mut reasons, exposed_since_us, source)?;
         let entry = Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn };

@@ -20,10 +20,11 @@ mod coding;
 mod restore;
 
 use crosstap_tcp::STATE_VERSION;
+use crosstap_timing::CaptureTime;
 
 use self::coding::{Coded, put_entry};
 pub use self::restore::RestoreError;
-use crate::bytes::put;
+use crate::bytes::{put, put_times};
 use crate::changes::patches::Patches;
 use crate::changes::removals::Removals;
 use crate::table::Store;
@@ -81,11 +82,11 @@ impl Tracker {
         forget_stored(&mut self.v6);
         self.state.filter.forget_stored();
         self.state.dormant.forget_stored();
-        self.put_delta(u64::MAX, out);
+        self.put_delta(CaptureTime::MAX, out);
     }
 
     /// It makes the deltas before `needed_from_us` needless.
-    fn put_delta(&mut self, needed_from_us: u64, out: &mut Vec<u8>) {
+    fn put_delta(&mut self, needed_from_us: CaptureTime, out: &mut Vec<u8>) {
         assert!(self.keeps_deltas, "keep_deltas comes first");
         out.reserve_exact(self.delta_bytes_estimate());
         let TrackerState {
@@ -94,8 +95,9 @@ impl Tracker {
         let (horizon_us, clock_us) = (time.horizon_us(), time.clock_us());
         let removals = std::mem::replace(removals, Removals::since(clock_us));
         out.extend([VERSION, STATE_VERSION]);
-        put(out, [horizon_us, clock_us, *evicted]);
-        put(out, removals.before_us());
+        put_times(out, [horizon_us, clock_us]);
+        put(out, [*evicted]);
+        put_times(out, removals.before_us());
         patches.put(horizon_us, time.rules().idle_timeout_us, out);
         marks.put(out);
         filter.put(time.delta_lifetime_us().end, out);
@@ -118,7 +120,7 @@ fn put_store<const N: usize>(
     removals: &Removals,
     patches: &mut Patches,
     baselines: &Arena,
-    horizon_us: u64,
+    horizon_us: CaptureTime,
     out: &mut Vec<u8>,
 ) {
     put_table(&mut store.tables.compact, patches, baselines, horizon_us, out);
@@ -133,7 +135,7 @@ fn put_table<const N: usize, S: Coded>(
     table: &mut Table<N, S>,
     patches: &mut Patches,
     baselines: &Arena,
-    horizon_us: u64,
+    horizon_us: CaptureTime,
     out: &mut Vec<u8>,
 ) {
     put(out, [table.changed() as u64]);
@@ -145,6 +147,6 @@ fn put_table<const N: usize, S: Coded>(
 
 /// Whether an entry can still be open when a delta taken at `horizon_us` is deleted, so that the next delta
 /// must repeat it. That is so only if it has a packet beyond the horizon.
-fn outlives_delta<const N: usize, S: Tracked>(entry: &Entry<N, S>, horizon_us: u64) -> bool {
+fn outlives_delta<const N: usize, S: Tracked>(entry: &Entry<N, S>, horizon_us: CaptureTime) -> bool {
     entry.conn.last_seen_us() > horizon_us
 }

@@ -5,11 +5,12 @@
 use std::collections::BTreeSet;
 
 use crosstap_tcp::{HalfOpen, STATE_VERSION};
+use crosstap_timing::CaptureTime;
 
 use super::coding::{Coded, CodedEntry, Source, take_key};
 use super::{VERSION, outlives_delta};
 use crate::booking::lines::{closes_unswept, next_line_us};
-use crate::bytes::take;
+use crate::bytes::{take, take_times};
 use crate::changes::patches::{Patches, SortedPatches, StoredPatches};
 use crate::changes::removals::Removals;
 use crate::dormant::stored::GoneDormant;
@@ -105,11 +106,11 @@ impl Tracker {
 struct Header<'a> {
     version: u8,
     state_version: u8,
-    horizon_us: u64,
-    clock_us: u64,
+    horizon_us: CaptureTime,
+    clock_us: CaptureTime,
     evicted: u64,
     /// Earlier deltas' compact and full entries are void if they were last seen before these times.
-    voids_before_us: [u64; 2],
+    voids_before_us: [CaptureTime; 2],
     patches: Option<StoredPatches<'a>>,
     body: &'a [u8],
 }
@@ -124,8 +125,9 @@ impl Header<'_> {
             known @ 1..=STATE_VERSION => known,
             other => return Err(RestoreError::UnknownStateVersion(other)),
         };
-        let [horizon_us, clock_us, evicted, compact_us, full_us] =
-            take(&mut input).ok_or(RestoreError::Damaged)?;
+        let [horizon_us, clock_us] = take_times(&mut input).ok_or(RestoreError::Damaged)?;
+        let [evicted] = take(&mut input).ok_or(RestoreError::Damaged)?;
+        let voids_before_us = take_times(&mut input).ok_or(RestoreError::Damaged)?;
         let patches =
             (version >= 3).then(|| StoredPatches::take(&mut input, version).ok_or(RestoreError::Damaged));
         Ok(Header {
@@ -134,7 +136,7 @@ impl Header<'_> {
             horizon_us,
             clock_us,
             evicted,
-            voids_before_us: [compact_us, full_us],
+            voids_before_us,
             patches: patches.transpose()?,
             body: input,
         })
@@ -152,14 +154,14 @@ struct Entries<'a> {
 /// The entries that the deltas read so far have made void in all earlier ones.
 struct Gone<const N: usize> {
     /// For compact and full entries: those last seen before these times.
-    before_us: [u64; 2],
+    before_us: [CaptureTime; 2],
     named: BTreeSet<([u8; N], u8)>,
     /// By delta, the brief connections that are not void. They wait until the tables are whole.
     brief: Vec<Vec<([u8; N], HalfOpen)>>,
 }
 
 impl<const N: usize> Gone<N> {
-    fn before(time_us: u64) -> Self {
+    fn before(time_us: CaptureTime) -> Self {
         Gone { before_us: [time_us; 2], named: BTreeSet::new(), brief: Vec::new() }
     }
 }
@@ -196,7 +198,7 @@ impl<const N: usize> Store<N> {
         &mut self,
         input: &mut &[u8],
         entries: &mut Entries,
-        void_before_us: u64,
+        void_before_us: CaptureTime,
         void: &BTreeSet<([u8; N], u8)>,
         state: &mut TrackerState,
     ) -> Option<()> {

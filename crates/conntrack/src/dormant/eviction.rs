@@ -7,6 +7,7 @@
 use crosstap_packet::{Flags, Segment};
 use crosstap_record::PartialReason;
 use crosstap_tcp::{Connection, MAX_HANDSHAKE_US};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::Dormant;
 use crate::schedule::timeline::Timeline;
@@ -76,7 +77,7 @@ impl Dormant {
 
     /// Notes the eviction of an established connection or a stray, which will not be known again. `is_rival` is false
     /// if it cannot have come before a dormant connection that stays.
-    pub fn note_evicted(&mut self, last_seen_us: u64, is_rival: bool, time: &Timeline) {
+    pub fn note_evicted(&mut self, last_seen_us: CaptureTime, is_rival: bool, time: &Timeline) {
         // What follows within the idle timeout would have kept it remembered for longer.
         let until_us = time.deadline_us(last_seen_us);
         if is_rival {
@@ -90,7 +91,7 @@ impl Dormant {
     }
 
     /// Notes that a handshake on this key may be retried, and will not be known again.
-    pub fn note_evicted_attempt(&mut self, hash: u64, last_seen_us: u64) {
+    pub fn note_evicted_attempt(&mut self, hash: u64, last_seen_us: CaptureTime) {
         self.evicted_attempts.insert(hash, retries_until_us(last_seen_us));
     }
 
@@ -119,7 +120,7 @@ impl Dormant {
             from_us < seen_us.end.min(time.silent_before_us(now_us))
         };
         self.evicted_attempts.contains(hash, now_us)
-            || (seen_us.end > 0 && !is_of_handshake(opener) && may_be_established())
+            || (seen_us.end > CaptureTime::ZERO && !is_of_handshake(opener) && may_be_established())
     }
 
     /// Whether a new later `piece` follows an eviction, or might have resumed a newer connection on its key, had
@@ -134,8 +135,8 @@ impl Dormant {
 
 /// It covers the whole back-off at once. If each marked retry renewed its key, so would each false positive, and a
 /// filter that was once too full would stay so.
-fn retries_until_us(last_seen_us: u64) -> u64 {
-    last_seen_us.saturating_add(MAX_HANDSHAKE_US + 1)
+fn retries_until_us(last_seen_us: CaptureTime) -> CaptureTime {
+    last_seen_us.saturating_add(MAX_HANDSHAKE_US + MICROSECOND)
 }
 
 /// A reset counts as one whatever its other flags, and so can resume an established connection.
@@ -147,6 +148,7 @@ pub(super) fn is_of_handshake(segment: &Segment) -> bool {
 mod tests {
     use crosstap_packet::Side;
     use crosstap_tcp::Rules;
+    use crosstap_timing::{Micros, SECOND};
 
     use super::*;
     use crate::event::{CloseCause, Closed};
@@ -155,25 +157,25 @@ mod tests {
     use crate::table::entry::Entry;
     use crate::table::hash::KeyHasher;
 
-    const SECOND: u64 = 1_000_000;
-    const NOW_US: u64 = 10_000 * SECOND;
+    const NOW_US: CaptureTime = CaptureTime::from_secs(10_000);
 
     #[test]
     fn a_table_without_slots_evicts_whatever_its_budget() {
         const PAGES: u32 = 1 << 20;
-        let rules = Rules { idle_timeout_us: SECOND, resume_window_us: 2 * NOW_US, max_skew_us: 0 };
+        let rules = Rules {
+            idle_timeout_us: SECOND,
+            resume_window_us: 2 * NOW_US.since_zero(),
+            max_skew_us: Micros::ZERO,
+        };
         let (time, hasher) = (Timeline::at(rules.into(), NOW_US, NOW_US), KeyHasher::new([0; 16]));
         let mut dormant = Dormant::new(hasher.clone());
         // Entries of different deltas share no page.
         for number in 0..PAGES {
             let (mut key, mut bytes) = ([1; 12], Vec::new());
             key[..4].copy_from_slice(&number.to_le_bytes());
-            DormantEntry::put((&key, 0), number.into(), 0, &mut bytes, |_| {});
-            dormant.established.insert(
-                DormantEntry::take(&mut &bytes[..]).unwrap(),
-                Some(number.into()),
-                &hasher,
-            );
+            let seen_us = CaptureTime::from_micros(number.into());
+            DormantEntry::put((&key, 0), seen_us, CaptureTime::ZERO, &mut bytes, |_| {});
+            dormant.established.insert(DormantEntry::take(&mut &bytes[..]).unwrap(), Some(seen_us), &hasher);
         }
         let segment =
             Segment { time_us: NOW_US, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };

@@ -11,6 +11,7 @@ use std::ops::Range;
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{Ending, PartialReason, PartialScope, Record};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
+use crosstap_timing::{CaptureTime, Micros};
 
 use self::eviction::is_of_handshake;
 use crate::event::{CloseCause, Closed};
@@ -24,7 +25,7 @@ use crate::table::filter::EvictionFilter;
 use crate::table::hash::KeyHasher;
 
 /// Forgotten entries are swept out at multiples of this time.
-const SWEEP_US: u64 = 1 << 22;
+const SWEEP_US: Micros = Micros::from_micros(1 << 22);
 
 /// The places in what is listed by table.
 const ESTABLISHED: usize = 0;
@@ -41,9 +42,9 @@ pub(crate) struct Dormant {
     /// How many were evicted over the shard's whole life.
     evicted: u64,
     /// Covers the last packets of all evicted connections that could resume, dormant or not, except attempts.
-    evicted_seen_us: Range<u64>,
+    evicted_seen_us: Range<CaptureTime>,
     /// The end of that range, leaving out the strays that were alone on their keys.
-    evicted_rivals_until_us: u64,
+    evicted_rivals_until_us: CaptureTime,
     evicted_attempts: EvictionFilter,
     hasher: KeyHasher,
     scratch: Vec<u8>,
@@ -61,7 +62,7 @@ pub(crate) struct Recall {
     /// It passed over a newer one that knows less than it would have without an eviction.
     pub has_evicted_rival: bool,
     /// It may belong to one that has [left a trace](Dormant::leave_trace), and shares this exposure with it.
-    pub exposed_since_us: Option<u64>,
+    pub exposed_since_us: Option<CaptureTime>,
 }
 
 impl Dormant {
@@ -72,8 +73,8 @@ impl Dormant {
             attempts,
             strays,
             evicted: 0,
-            evicted_seen_us: 0..0,
-            evicted_rivals_until_us: 0,
+            evicted_seen_us: CaptureTime::ZERO..CaptureTime::ZERO,
+            evicted_rivals_until_us: CaptureTime::ZERO,
             evicted_attempts,
             hasher,
             scratch: Vec::new(),
@@ -102,9 +103,9 @@ impl Dormant {
         self.table_bytes() + self.evicted_attempts.memory_bytes() + self.scratch.capacity()
     }
 
-    pub fn earliest_exposure_us(&self) -> u64 {
+    pub fn earliest_exposure_us(&self) -> CaptureTime {
         let entries = self.tables().into_iter().flat_map(DormantTable::entries);
-        entries.map(|entry| entry.exposed_since_us()).min().unwrap_or(u64::MAX)
+        entries.map(|entry| entry.exposed_since_us()).min().unwrap_or(CaptureTime::MAX)
     }
 
     /// Remembers a connection if it may resume. Its record is counted under `scope`.
@@ -276,7 +277,7 @@ impl Dormant {
             table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
         }
         known.retain(|&(entry, kind, _)| {
-            let silence_us = segment.time_us.saturating_sub(entry.last_seen_us());
+            let silence_us = segment.time_us.saturating_since(entry.last_seen_us());
             entry.last_seen_us() >= forgotten_before_us
                 && if kind == ATTEMPTS { silence_us <= MAX_RETRY_SILENCE_US } else { !is_syn(segment) }
         });
@@ -331,8 +332,8 @@ fn can_resume(conn: &impl Tracked, record: &Record, time: &Timeline) -> bool {
 /// By table, nothing is held that was last seen before these times. They follow from
 /// the horizon alone, so a restored tracker holds the same.
 #[inline]
-fn swept_before_us(time: &Timeline) -> [u64; 3] {
-    let swept_us = time.horizon_us() / SWEEP_US * SWEEP_US;
+fn swept_before_us(time: &Timeline) -> [CaptureTime; 3] {
+    let swept_us = time.horizon_us().floor(SWEEP_US);
     let forgotten_before_us = time.forgotten_before_us(swept_us);
     let attempts_us = forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US));
     [forgotten_before_us, attempts_us, forgotten_before_us]

@@ -4,32 +4,38 @@ use std::ops::Range;
 
 use crosstap_record::{Handshake, Record};
 use crosstap_tcp::Connection;
+use crosstap_timing::CaptureTime;
 
 use crate::schedule::timeline::Timeline;
 use crate::table::entry::Tracked;
 
 /// An outage anywhere in this window may have hidden one of the packets that `record` has up to `until_us`.
 #[inline]
-pub(crate) fn window_us(conn: &impl Tracked, record: &Record, until_us: u64, time: &Timeline) -> Range<u64> {
+pub(crate) fn window_us(
+    conn: &impl Tracked,
+    record: &Record,
+    until_us: CaptureTime,
+    time: &Timeline,
+) -> Range<CaptureTime> {
     time.silent_before_us(exposure_us(conn, record, time))..until_us
 }
 
 /// An outage that ends within one idle timeout before this time, or later, may have changed the record. A
 /// connection that was picked up midway may have had an earlier piece, anywhere in the resume window.
 #[inline]
-pub(crate) fn exposure_us(conn: &impl Tracked, record: &Record, time: &Timeline) -> u64 {
+pub(crate) fn exposure_us(conn: &impl Tracked, record: &Record, time: &Timeline) -> CaptureTime {
     let is_picked_up = record.handshake == Handshake::Midstream && record.resumed_from_us.is_none();
     exposure_if_us(is_picked_up, conn, time)
 }
 
 /// The same without a record.
 #[inline]
-pub(crate) fn open_exposure_us(conn: &impl Tracked, time: &Timeline) -> u64 {
+pub(crate) fn open_exposure_us(conn: &impl Tracked, time: &Timeline) -> CaptureTime {
     exposure_if_us(conn.connection().is_some_and(Connection::is_picked_up), conn, time)
 }
 
 #[inline]
-fn exposure_if_us(is_picked_up: bool, conn: &impl Tracked, time: &Timeline) -> u64 {
+fn exposure_if_us(is_picked_up: bool, conn: &impl Tracked, time: &Timeline) -> CaptureTime {
     let since_us = conn.exposed_since_us();
     if is_picked_up { since_us.min(time.resumable_since_us(conn.first_seen_us())) } else { since_us }
 }

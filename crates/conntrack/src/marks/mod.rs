@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record, Taps};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::outages::{FeedOutages, Outage};
 use self::skipped_tunnels::SkippedTunnels;
@@ -32,12 +33,12 @@ pub(crate) struct Marks {
 
 impl Marks {
     /// Says that `tap` may have missed packets. Without a tap, it is the shard's own state that is lost.
-    pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<u64>, time: &Timeline) {
+    pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<CaptureTime>, time: &Timeline) {
         self.outages
             .declare(Outage { tap, start_us: interval.start, end_us: interval.end }, time.horizon_us());
     }
 
-    pub fn declare_skipped_tunnels(&mut self, interval: Range<u64>, time: &Timeline) {
+    pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, time: &Timeline) {
         self.tunnels.declare(interval, time.horizon_us());
     }
 
@@ -52,30 +53,30 @@ impl Marks {
 
     /// Called for every connection that has had a packet, so that the outages since its exposure are kept.
     #[inline]
-    pub fn note_exposure(&mut self, since_us: u64) {
+    pub fn note_exposure(&mut self, since_us: CaptureTime) {
         self.outages.note_exposure(since_us);
     }
 
     /// Forgets what no connection can overlap any more. `dormant_us` gives the earliest exposure of the dormant ones.
     #[inline]
-    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> u64) {
+    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> CaptureTime) {
         self.outages.forget(time, dormant_us);
     }
 
     #[inline]
-    pub fn has_outage(&mut self, window: Range<u64>) -> bool {
+    pub fn has_outage(&mut self, window: Range<CaptureTime>) -> bool {
         self.outages.overlap(window)
     }
 
     /// Whether a gap at `tap` marks a connection that it picks up at `now_us`.
-    pub fn may_hide_earlier_piece(&mut self, tap: TapId, now_us: u64, time: &Timeline) -> bool {
+    pub fn may_hide_earlier_piece(&mut self, tap: TapId, now_us: CaptureTime, time: &Timeline) -> bool {
         self.outages.during(time.resumable_since_us(now_us)..now_us).1.contains(&tap)
     }
 
     /// What [`mark`](Self::mark) and [`scope`](Self::scope) do, for a bare connection that only outages can mark. Returns
     /// its missing taps, or `None` for any other connection.
     #[inline(always)]
-    pub fn mark_bare(&mut self, bare: &mut Bare, until_us: u64, time: &Timeline) -> Option<&[TapId]> {
+    pub fn mark_bare(&mut self, bare: &mut Bare, until_us: CaptureTime, time: &Timeline) -> Option<&[TapId]> {
         let (path, seen_us) = (bare.shape.path, (bare.first_seen_us, bare.last_seen_us()));
         let window = time.silent_before_us(bare.first_seen_us)..until_us;
         if self.tunnels.touch(&window, || path)
@@ -96,8 +97,13 @@ impl Marks {
     /// Whether an outage before `window`, or a capture's late start, may have hidden earlier tries of a handshake.
     /// Nothing in a slow retry says that it is one, so this holds for every connection that begins within a back-off.
     #[inline(always)]
-    pub fn may_hide_tries(&mut self, began_us: u64, window: Range<u64>, time: &Timeline) -> bool {
-        let since_us = time.silent_before_us(time.tried_since_us(began_us)) + 1;
+    pub fn may_hide_tries(
+        &mut self,
+        began_us: CaptureTime,
+        window: Range<CaptureTime>,
+        time: &Timeline,
+    ) -> bool {
+        let since_us = time.silent_before_us(time.tried_since_us(began_us)) + MICROSECOND;
         let has_begun =
             self.unwatched.late_start_us().is_some_and(|us| (since_us..=window.start).contains(&us));
         (has_begun || self.outages.has_ended(since_us, window))
@@ -106,7 +112,13 @@ impl Marks {
 
     /// Gives a connection's own `record` all the marks that it is exported with.
     #[inline]
-    pub fn mark(&mut self, conn: &impl Tracked, record: &mut Record, window: Range<u64>, time: &Timeline) {
+    pub fn mark(
+        &mut self,
+        conn: &impl Tracked,
+        record: &mut Record,
+        window: Range<CaptureTime>,
+        time: &Timeline,
+    ) {
         let mut reasons = record.partial_reasons;
         // The summaries count it all the same, so only the exported record has this reason.
         if self.may_hide_tries(began_us(record), window.clone(), time) {
@@ -137,7 +149,7 @@ impl Marks {
         &mut self,
         conn: &impl Tracked,
         record: &Record,
-        window: Range<u64>,
+        window: Range<CaptureTime>,
     ) -> Option<PartialScope> {
         let mut reasons =
             PartialReasons(record.partial_reasons.0 & !only_reason(PartialReason::EarlierTapGap).0);
@@ -151,7 +163,7 @@ impl Marks {
         &mut self,
         conn: &impl Tracked,
         record: &Record,
-        window: Range<u64>,
+        window: Range<CaptureTime>,
         reasons: &mut PartialReasons,
     ) -> Cow<'_, [TapId]> {
         let is_own = |tap: &TapId| record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap);
@@ -212,6 +224,6 @@ impl Marks {
 
 /// When a record's connection began, over all its pieces.
 #[inline]
-fn began_us(record: &Record) -> u64 {
+fn began_us(record: &Record) -> CaptureTime {
     record.resumed_from_us.unwrap_or(record.first_seen_us)
 }

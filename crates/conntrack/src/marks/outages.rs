@@ -7,8 +7,9 @@ use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialReasons, Taps};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
-use crate::bytes::{put, take};
+use crate::bytes::{put, put_times, take, take_times};
 use crate::schedule::timeline::Timeline;
 
 /// The outages that can still affect a record.
@@ -20,31 +21,31 @@ use crate::schedule::timeline::Timeline;
 pub(crate) struct FeedOutages {
     /// Sorted. A source's outages neither overlap nor touch.
     outages: Vec<Outage>,
-    latest_end_us: u64,
+    latest_end_us: CaptureTime,
     cached: CachedOverlap,
     /// The earliest exposure among the connections that had a packet since `round_start_us`.
-    round_exposure_us: u64,
-    round_start_us: u64,
+    round_exposure_us: CaptureTime,
+    round_start_us: CaptureTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Outage {
     /// `None` for lost state.
     pub tap: Option<TapId>,
-    pub start_us: u64,
-    pub end_us: u64,
+    pub start_us: CaptureTime,
+    pub end_us: CaptureTime,
 }
 
 /// The last overlap that was computed, and the window starts and ends for which it holds too. While many taps
 /// are down, that saves a scan for nearly every record.
 #[derive(Default)]
 struct CachedOverlap {
-    starts_us: Range<u64>,
-    ends_us: Range<u64>,
+    starts_us: Range<CaptureTime>,
+    ends_us: Range<CaptureTime>,
     reasons: PartialReasons,
     taps: Taps,
     /// The latest end of an outage before the window, among the sources that have none in it.
-    earlier_end_us: u64,
+    earlier_end_us: CaptureTime,
 }
 
 impl FeedOutages {
@@ -55,15 +56,17 @@ impl FeedOutages {
     pub fn put(&self, out: &mut Vec<u8>) {
         put(out, [self.outages.len() as u64]);
         for outage in &self.outages {
-            put(out, [outage.tap.map_or(u64::MAX, u64::from), outage.start_us, outage.end_us]);
+            put(out, [outage.tap.map_or(u64::MAX, u64::from)]);
+            put_times(out, [outage.start_us, outage.end_us]);
         }
     }
 
     /// Reads what [`put`](Self::put) wrote at `horizon_us`.
-    pub fn take(input: &mut &[u8], horizon_us: u64) -> Option<FeedOutages> {
+    pub fn take(input: &mut &[u8], horizon_us: CaptureTime) -> Option<FeedOutages> {
         let mut all = FeedOutages::default();
         for _ in 0..take::<1>(input)?[0] {
-            let [tap, start_us, end_us] = take(input)?;
+            let [tap] = take(input)?;
+            let [start_us, end_us] = take_times(input)?;
             all.declare(Outage { tap: tap.try_into().ok(), start_us, end_us }, horizon_us);
         }
         Some(all)
@@ -75,7 +78,7 @@ impl FeedOutages {
         self.outages.capacity() * (size_of::<Outage>() + size_of::<TapId>())
     }
 
-    pub fn declare(&mut self, mut new: Outage, horizon_us: u64) {
+    pub fn declare(&mut self, mut new: Outage, horizon_us: CaptureTime) {
         if new.start_us >= new.end_us {
             return;
         }
@@ -94,12 +97,12 @@ impl FeedOutages {
             self.outages.partition_point(|outage| (outage.tap, outage.start_us) < (new.tap, horizon_us));
         self.outages.drain(own..begun.saturating_sub(1).max(own));
         self.latest_end_us = self.latest_end_us.max(new.end_us);
-        self.cached.starts_us = 0..0;
+        self.cached.starts_us = CaptureTime::ZERO..CaptureTime::ZERO;
     }
 
     /// Called for every connection that has had a packet.
     #[inline]
-    pub fn note_exposure(&mut self, since_us: u64) {
+    pub fn note_exposure(&mut self, since_us: CaptureTime) {
         self.round_exposure_us = self.round_exposure_us.min(since_us);
     }
 
@@ -107,7 +110,7 @@ impl FeedOutages {
     /// packet within the idle timeout, so a round of that length sees them all. `dormant_us` gives the earliest
     /// exposure of the dormant ones.
     #[inline]
-    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> u64) {
+    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> CaptureTime) {
         let horizon_us = time.horizon_us();
         if horizon_us < time.deadline_us(self.round_start_us) {
             return;
@@ -117,20 +120,20 @@ impl FeedOutages {
         let picked_up_us = time.forgotten_before_us(since_us);
         let since_us = if self.outages.is_empty() { since_us } else { since_us.min(dormant_us()) };
         let since_us = picked_up_us.min(time.tried_since_us(since_us));
-        let needed_us = time.silent_before_us(since_us).saturating_sub(1);
+        let needed_us = time.silent_before_us(since_us).saturating_sub(MICROSECOND);
         self.outages.retain(|outage| outage.end_us > needed_us);
         self.outages.shrink_to_fit();
         self.cached = CachedOverlap::default();
         self.begin_round(time.clock_us());
     }
 
-    pub fn begin_round(&mut self, clock_us: u64) {
-        (self.round_start_us, self.round_exposure_us) = (clock_us, u64::MAX);
+    pub fn begin_round(&mut self, clock_us: CaptureTime) {
+        (self.round_start_us, self.round_exposure_us) = (clock_us, CaptureTime::MAX);
     }
 
     /// Whether any outage overlaps `window`, which ends at or after the horizon.
     #[inline]
-    pub fn overlap(&mut self, window: Range<u64>) -> bool {
+    pub fn overlap(&mut self, window: Range<CaptureTime>) -> bool {
         if self.latest_end_us <= window.start {
             return false;
         }
@@ -142,13 +145,13 @@ impl FeedOutages {
 
     /// The reasons that the outages in `window` give, and the taps that had a gap in it.
     #[inline]
-    pub fn during(&mut self, window: Range<u64>) -> (PartialReasons, &[TapId]) {
+    pub fn during(&mut self, window: Range<CaptureTime>) -> (PartialReasons, &[TapId]) {
         if self.overlap(window) { (self.cached.reasons, &self.cached.taps) } else { Default::default() }
     }
 
     /// Whether an outage has ended in `since_us..=window.start`, at a source that has none in `window`.
     #[inline]
-    pub fn has_ended(&mut self, since_us: u64, window: Range<u64>) -> bool {
+    pub fn has_ended(&mut self, since_us: CaptureTime, window: Range<CaptureTime>) -> bool {
         if self.latest_end_us <= window.start {
             return self.latest_end_us >= since_us;
         }
@@ -156,9 +159,9 @@ impl FeedOutages {
         self.cached.earlier_end_us >= since_us
     }
 
-    fn compute_overlap(&mut self, window: Range<u64>) {
+    fn compute_overlap(&mut self, window: Range<CaptureTime>) {
         /// Narrows `range` to the side of `edge` on which `at` lies, and says whether that is the lower one.
-        fn below(at: u64, edge: u64, range: &mut Range<u64>) -> bool {
+        fn below(at: CaptureTime, edge: CaptureTime, range: &mut Range<CaptureTime>) -> bool {
             if at < edge {
                 range.end = range.end.min(edge);
             } else {
@@ -167,14 +170,18 @@ impl FeedOutages {
             at < edge
         }
         let CachedOverlap { starts_us, ends_us, reasons, taps, earlier_end_us } = &mut self.cached;
-        (*starts_us, *ends_us, *reasons) = (0..u64::MAX, 0..u64::MAX, PartialReasons::default());
+        (*starts_us, *ends_us, *reasons) = (
+            CaptureTime::ZERO..CaptureTime::MAX,
+            CaptureTime::ZERO..CaptureTime::MAX,
+            PartialReasons::default(),
+        );
         taps.clear();
-        *earlier_end_us = 0;
+        *earlier_end_us = CaptureTime::ZERO;
         for of_source in self.outages.chunk_by(|a, b| a.tap == b.tap) {
-            let (mut overlaps, mut ended_us) = (false, 0);
+            let (mut overlaps, mut ended_us) = (false, CaptureTime::ZERO);
             for outage in of_source {
                 match below(window.start, outage.end_us, starts_us) {
-                    true => overlaps |= !below(window.end, outage.start_us + 1, ends_us),
+                    true => overlaps |= !below(window.end, outage.start_us + MICROSECOND, ends_us),
                     false => ended_us = outage.end_us,
                 }
             }

@@ -6,13 +6,14 @@
 use std::ops::Range;
 
 use crosstap_record::Path;
+use crosstap_timing::CaptureTime;
 
-use crate::bytes::{put, take};
+use crate::bytes::{put, put_times, take, take_times};
 
 /// Sorted spans that neither overlap nor touch. Every window that is asked about ends at or after the horizon, so of
 /// those that began before it only the last is kept.
 #[derive(Default)]
-pub(crate) struct SkippedTunnels(Vec<Range<u64>>);
+pub(crate) struct SkippedTunnels(Vec<Range<CaptureTime>>);
 
 impl SkippedTunnels {
     pub fn stored_bytes(&self) -> usize {
@@ -21,20 +22,20 @@ impl SkippedTunnels {
 
     pub fn put(&self, out: &mut Vec<u8>) {
         put(out, [self.0.len() as u64]);
-        self.0.iter().for_each(|span| put(out, [span.start, span.end]));
+        self.0.iter().for_each(|span| put_times(out, [span.start, span.end]));
     }
 
     /// Reads what [`put`](Self::put) wrote at `horizon_us`.
-    pub fn take(input: &mut &[u8], horizon_us: u64) -> Option<SkippedTunnels> {
+    pub fn take(input: &mut &[u8], horizon_us: CaptureTime) -> Option<SkippedTunnels> {
         let mut all = SkippedTunnels::default();
         for _ in 0..take::<1>(input)?[0] {
-            let [start_us, end_us] = take(input)?;
+            let [start_us, end_us] = take_times(input)?;
             all.declare(start_us..end_us, horizon_us);
         }
         Some(all)
     }
 
-    pub fn declare(&mut self, new: Range<u64>, horizon_us: u64) {
+    pub fn declare(&mut self, new: Range<CaptureTime>, horizon_us: CaptureTime) {
         let first = self.0.partition_point(|span| span.end < new.start);
         let last = self.0.partition_point(|span| span.start <= new.end).max(first);
         let joined = self.0[first..last].iter().fold(new, |a, b| a.start.min(b.start)..a.end.max(b.end));
@@ -44,7 +45,7 @@ impl SkippedTunnels {
 
     /// Whether a record with this window and path is marked.
     #[inline]
-    pub fn touch(&self, window: &Range<u64>, path: impl FnOnce() -> Path) -> bool {
+    pub fn touch(&self, window: &Range<CaptureTime>, path: impl FnOnce() -> Path) -> bool {
         let next = self.0.iter().find(|span| span.end > window.start);
         next.is_some_and(|span| span.start < window.end) && path() == Path::OneWay
     }

@@ -10,29 +10,34 @@ use std::sync::Arc;
 use crosstap_packet::TapId;
 use crosstap_record::Path;
 use crosstap_slice::CaptureSpan;
+use crosstap_timing::{CaptureTime, Micros};
 
 /// The spans of all the taps of one run. It is cheap to clone.
 #[derive(Clone, Default)]
 pub struct CaptureSpans(Option<Arc<Run>>);
 
 struct Run {
-    by_tap: Vec<(TapId, Range<u64>)>,
+    by_tap: Vec<(TapId, Range<CaptureTime>)>,
     /// The time that all taps cover.
-    common_us: Range<u64>,
+    common_us: Range<CaptureTime>,
     /// The first frame of any tap.
-    first_us: u64,
+    first_us: CaptureTime,
 }
 
 impl FromIterator<(TapId, CaptureSpan)> for CaptureSpans {
     fn from_iter<I: IntoIterator<Item = (TapId, CaptureSpan)>>(spans: I) -> CaptureSpans {
-        let mut run = Run { by_tap: Vec::new(), common_us: 0..u64::MAX, first_us: u64::MAX };
+        let mut run = Run {
+            by_tap: Vec::new(),
+            common_us: CaptureTime::ZERO..CaptureTime::MAX,
+            first_us: CaptureTime::MAX,
+        };
         for (tap, CaptureSpan { from_us, until_us, first_us }) in spans {
             run.by_tap.push((tap, from_us..until_us));
             run.common_us = run.common_us.start.max(from_us)..run.common_us.end.min(until_us);
             run.first_us = run.first_us.min(first_us);
         }
         // A lone capture is the whole run.
-        let can_mark = run.by_tap.len() > 1 && run.common_us != (0..u64::MAX);
+        let can_mark = run.by_tap.len() > 1 && run.common_us != (CaptureTime::ZERO..CaptureTime::MAX);
         CaptureSpans(can_mark.then(|| Arc::new(run)))
     }
 }
@@ -41,14 +46,14 @@ impl FromIterator<(TapId, CaptureSpan)> for CaptureSpans {
 #[derive(Clone)]
 pub(crate) struct Exposure {
     /// Its first and last packet.
-    seen_us: (u64, u64),
+    seen_us: (CaptureTime, CaptureTime),
     /// When a packet could have belonged to it.
-    window: Range<u64>,
+    window: Range<CaptureTime>,
 }
 
 impl Exposure {
     #[inline]
-    pub fn new(path: Path, seen_us: (u64, u64), window: Range<u64>) -> Exposure {
+    pub fn new(path: Path, seen_us: (CaptureTime, CaptureTime), window: Range<CaptureTime>) -> Exposure {
         // Nothing dates the direction that a one-way record lacks.
         let seen_us = if path == Path::OneWay { (window.start, window.end) } else { seen_us };
         Exposure { seen_us, window }
@@ -59,13 +64,13 @@ impl Exposure {
 pub(crate) struct Unwatched {
     spans: CaptureSpans,
     /// How far two taps' clocks may differ.
-    tolerance_us: u64,
+    tolerance_us: Micros,
     /// Set while the end of the run closes the records that are still open.
     pub is_finishing: bool,
 }
 
 impl Unwatched {
-    pub fn new(spans: CaptureSpans, tolerance_us: u64) -> Unwatched {
+    pub fn new(spans: CaptureSpans, tolerance_us: Micros) -> Unwatched {
         Unwatched { spans, tolerance_us, is_finishing: false }
     }
 
@@ -89,21 +94,21 @@ impl Unwatched {
 
     /// When the last capture began, if it did so too late for clocks to explain.
     #[inline]
-    pub fn late_start_us(&self) -> Option<u64> {
+    pub fn late_start_us(&self) -> Option<CaptureTime> {
         let run = self.spans.0.as_deref()?;
         self.is_late(run, &run.common_us).then_some(run.common_us.start)
     }
 
     #[inline]
-    fn is_late(&self, run: &Run, span: &Range<u64>) -> bool {
+    fn is_late(&self, run: &Run, span: &Range<CaptureTime>) -> bool {
         span.start > run.first_us.saturating_add(self.tolerance_us)
     }
 
     #[inline]
-    fn exceeds(&self, run: &Run, span: &Range<u64>, record: &Exposure) -> bool {
+    fn exceeds(&self, run: &Run, span: &Range<CaptureTime>, record: &Exposure) -> bool {
         let (Exposure { seen_us: (first_us, last_us), window }, tolerance_us) = (record, self.tolerance_us);
-        let is_near_start =
-            span.start > 0 && window.start.max(*first_us) < span.start.saturating_add(tolerance_us);
+        let is_near_start = span.start > CaptureTime::ZERO
+            && window.start.max(*first_us) < span.start.saturating_add(tolerance_us);
         let is_before_start = window.start < span.start && self.is_late(run, span);
         // A capture's end is sure to be known only once the analysis has passed it. Heeding it sooner would make the
         // records depend on how far ahead the files were read.

@@ -6,6 +6,8 @@
 use std::collections::VecDeque;
 use std::num::NonZeroU32;
 
+use crosstap_timing::CaptureTime;
+
 use crate::bytes::{put_with_length, take_with_length};
 use crate::cpu::prefetch_bytes;
 use crate::table::entry::allocated_bytes;
@@ -25,7 +27,7 @@ pub(crate) struct Arena {
 struct Chunk {
     bytes: Vec<u8>,
     /// The sweep at this line ends the last of its baselines.
-    until_us: u64,
+    until_us: CaptureTime,
 }
 
 /// A baseline's place in an [`Arena`]: its chunk's number, and then one more than its start, in as many bits as
@@ -35,11 +37,12 @@ pub(crate) struct Place(NonZeroU32);
 
 impl Arena {
     /// Keeps `bytes`, which are not empty, until the horizon reaches `until_us`.
-    pub fn add(&mut self, bytes: &[u8], until_us: u64) -> Place {
+    pub fn add(&mut self, bytes: &[u8], until_us: CaptureTime) -> Place {
         let most_bytes = 1 + size_of::<u64>() + bytes.len();
         if self.chunks.back().is_none_or(|last| last.bytes.len() + most_bytes > CHUNK_BYTES) {
             assert!(self.chunks.len() < MAX_CHUNKS as usize, "a shard has over 4 GB of baselines");
-            let chunk = Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(most_bytes)), until_us: 0 };
+            let chunk =
+                Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(most_bytes)), until_us: CaptureTime::ZERO };
             self.chunk_bytes += allocated_bytes(chunk.bytes.capacity());
             self.chunks.push_back(chunk);
         }
@@ -63,7 +66,7 @@ impl Arena {
 
     /// Frees what the sweeps up to `horizon_us` have ended.
     #[inline]
-    pub fn free(&mut self, horizon_us: u64) {
+    pub fn free(&mut self, horizon_us: CaptureTime) {
         while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.until_us <= horizon_us) {
             self.chunk_bytes -= allocated_bytes(chunk.bytes.capacity());
             self.freed = self.freed.wrapping_add(1);

@@ -5,6 +5,7 @@ use std::num::NonZeroU32;
 use crosstap_packet::FlowKey;
 use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
+use crosstap_timing::CaptureTime;
 
 use crate::cpu::prefetch_bytes;
 use crate::table::arena::Place;
@@ -120,11 +121,11 @@ pub(crate) trait Tracked: Sized {
     /// The kinds of table have disjoint slot numbers, starting here.
     const FIRST_SLOT: u32;
 
-    fn first_seen_us(&self) -> u64;
-    fn last_seen_us(&self) -> u64;
+    fn first_seen_us(&self) -> CaptureTime;
+    fn last_seen_us(&self) -> CaptureTime;
     /// An outage that ends within one idle timeout before this time, or later, may have changed the record.
     /// It is the time of the first packet, unless a sibling's taint or an earlier piece moved it back.
-    fn exposed_since_us(&self) -> u64;
+    fn exposed_since_us(&self) -> CaptureTime;
     fn rank(&self) -> EvictionRank;
     fn heap_bytes(&self) -> usize;
     fn prefetch_heap(&self) {}
@@ -172,17 +173,17 @@ impl Tracked for Compact {
     const FIRST_SLOT: u32 = 0;
 
     #[inline]
-    fn first_seen_us(&self) -> u64 {
+    fn first_seen_us(&self) -> CaptureTime {
         { self.0 }.first_seen_us()
     }
 
     #[inline]
-    fn last_seen_us(&self) -> u64 {
+    fn last_seen_us(&self) -> CaptureTime {
         { self.0 }.last_seen_us()
     }
 
     #[inline]
-    fn exposed_since_us(&self) -> u64 {
+    fn exposed_since_us(&self) -> CaptureTime {
         self.first_seen_us()
     }
 
@@ -211,7 +212,7 @@ impl Tracked for Compact {
 pub(crate) struct Full {
     pub connection: Connection,
     /// Earlier than the first packet if it is a later piece, or an older connection on its key has tainted it.
-    pub exposed_since_us: u64,
+    pub exposed_since_us: CaptureTime,
     /// Present if it has booked traffic, and has had a packet since or is not counted yet.
     pub baseline: Option<Place>,
     /// What patches call it, once a delta holds it whole.
@@ -229,17 +230,17 @@ impl Tracked for Full {
     const FIRST_SLOT: u32 = 1 << 31;
 
     #[inline]
-    fn first_seen_us(&self) -> u64 {
+    fn first_seen_us(&self) -> CaptureTime {
         self.connection.first_seen_us()
     }
 
     #[inline]
-    fn last_seen_us(&self) -> u64 {
+    fn last_seen_us(&self) -> CaptureTime {
         self.connection.last_seen_us()
     }
 
     #[inline]
-    fn exposed_since_us(&self) -> u64 {
+    fn exposed_since_us(&self) -> CaptureTime {
         self.exposed_since_us
     }
 

@@ -6,6 +6,8 @@
 
 use std::ops::Range;
 
+use crosstap_timing::CaptureTime;
+
 use crate::cpu::{prefetch, set_bits};
 use crate::table::entry::{Entry, EvictionRank, Tracked, allocated_bytes};
 
@@ -17,13 +19,13 @@ pub(crate) struct Table<const N: usize, S> {
     /// The share of `heap_bytes` and of the pages that strays take.
     stray_bytes: usize,
     /// No entry was last seen before this.
-    earliest_us: u64,
+    earliest_us: CaptureTime,
 }
 
 struct Page<const N: usize, S> {
     entries: Vec<Entry<N, S>>,
     /// No entry of each rank was last seen before this.
-    earliest_us: [u64; EvictionRank::COUNT],
+    earliest_us: [CaptureTime; EvictionRank::COUNT],
     /// One bit per entry that changed since the last delta.
     changed: u64,
     /// One bit per entry that has had patches since a delta last held it whole. It is not `changed` by those.
@@ -33,13 +35,20 @@ struct Page<const N: usize, S> {
 /// An entry that is due to leave.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Due {
-    pub last_seen_us: u64,
+    pub last_seen_us: CaptureTime,
     pub slot: u32,
 }
 
 impl<const N: usize, S> Default for Table<N, S> {
     fn default() -> Self {
-        Table { pages: Vec::new(), len: 0, changed: 0, heap_bytes: 0, stray_bytes: 0, earliest_us: u64::MAX }
+        Table {
+            pages: Vec::new(),
+            len: 0,
+            changed: 0,
+            heap_bytes: 0,
+            stray_bytes: 0,
+            earliest_us: CaptureTime::MAX,
+        }
     }
 }
 
@@ -88,7 +97,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         self.changed = self.len;
     }
 
-    pub fn earliest_us(&self) -> u64 {
+    pub fn earliest_us(&self) -> CaptureTime {
         self.earliest_us
     }
 
@@ -220,14 +229,20 @@ impl<const N: usize, S: Tracked> Table<N, S> {
     }
 
     pub fn begin_expiry(&mut self) -> usize {
-        self.earliest_us = u64::MAX;
+        self.earliest_us = CaptureTime::MAX;
         self.pages.len()
     }
 
     /// Lists the entries last seen before `cutoff_us` in the pages below `*pages`, highest slot first,
     /// until it has `limit`. The caller removes them in that order and calls again until `*pages` is zero,
     /// having started at what `begin_expiry` returned.
-    pub fn list_expired(&mut self, cutoff_us: u64, pages: &mut usize, limit: usize, due: &mut Vec<Due>) {
+    pub fn list_expired(
+        &mut self,
+        cutoff_us: CaptureTime,
+        pages: &mut usize,
+        limit: usize,
+        due: &mut Vec<Due>,
+    ) {
         while *pages > 0 && due.len() < limit {
             *pages -= 1;
             if let Some(ahead) = pages.checked_sub(2).map(|ahead| &self.pages[ahead])
@@ -247,13 +262,21 @@ impl<const N: usize, S: Tracked> Table<N, S> {
     }
 
     /// Each page's lower bound for `rank`, leaving out pages known to have no such entry.
-    pub fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = u64> {
-        self.pages.iter().map(move |page| page.earliest_us[rank as usize]).filter(|&bound| bound != u64::MAX)
+    pub fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = CaptureTime> {
+        self.pages
+            .iter()
+            .map(move |page| page.earliest_us[rank as usize])
+            .filter(|&bound| bound != CaptureTime::MAX)
     }
 
     /// Lists the entries of `rank` last seen during `times_us`; any seen earlier have been listed before.
     /// The caller removes each, or hands it to `keep`.
-    pub fn list_silent(&mut self, rank: EvictionRank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
+    pub fn list_silent(
+        &mut self,
+        rank: EvictionRank,
+        times_us: Range<CaptureTime>,
+        mut list: impl FnMut(Due),
+    ) {
         for (number, page) in self.pages.iter_mut().enumerate() {
             if page.earliest_us[rank as usize] < times_us.end {
                 page.list_leaving(
@@ -303,7 +326,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         }
         self.pages.push(Page {
             entries: Vec::with_capacity(Self::PAGE),
-            earliest_us: [u64::MAX; EvictionRank::COUNT],
+            earliest_us: [CaptureTime::MAX; EvictionRank::COUNT],
             changed: 0,
             patched: 0,
         });
@@ -330,14 +353,18 @@ impl<const N: usize, S: Tracked> Table<N, S> {
 
 impl<const N: usize, S: Tracked> Page<N, S> {
     #[inline]
-    fn earliest_us(&self) -> u64 {
-        self.earliest_us.into_iter().fold(u64::MAX, u64::min)
+    fn earliest_us(&self) -> CaptureTime {
+        self.earliest_us.into_iter().fold(CaptureTime::MAX, CaptureTime::min)
     }
 
     /// Lists the entries that `leave`, last first, and makes the bounds exact for the rest.
     #[inline]
-    fn list_leaving(&mut self, leave: impl Fn(u64, EvictionRank) -> bool, mut list: impl FnMut(u64, usize)) {
-        let mut earliest_us = [u64::MAX; EvictionRank::COUNT];
+    fn list_leaving(
+        &mut self,
+        leave: impl Fn(CaptureTime, EvictionRank) -> bool,
+        mut list: impl FnMut(CaptureTime, usize),
+    ) {
+        let mut earliest_us = [CaptureTime::MAX; EvictionRank::COUNT];
         for (at, Entry { conn, .. }) in self.entries.iter().enumerate().rev() {
             let (last_seen_us, rank) = (conn.last_seen_us(), conn.rank());
             if leave(last_seen_us, rank) {

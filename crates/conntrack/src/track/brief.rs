@@ -9,6 +9,7 @@
 
 use crosstap_packet::{Flags, Segment};
 use crosstap_tcp::{HalfOpen, Sighting};
+use crosstap_timing::CaptureTime;
 
 use super::state::TrackerState;
 use crate::booking::lines::{closes_unswept, next_line_us};
@@ -113,7 +114,7 @@ impl<const N: usize> Store<N> {
     }
 
     /// Moves those that began before `before_us` into the compact table.
-    pub fn move_brief(&mut self, before_us: u64, state: &TrackerState) {
+    pub fn move_brief(&mut self, before_us: CaptureTime, state: &TrackerState) {
         let hasher = &state.hasher;
         if self.brief.earliest_us() < before_us {
             let mut log = std::mem::take(&mut self.brief);

@@ -5,6 +5,7 @@
 
 use crosstap_record::PartialReason;
 use crosstap_tcp::{HalfOpen, may_retry_late};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::outlet::Emit;
 use super::state::TrackerState;
@@ -74,7 +75,7 @@ impl<const N: usize> Store<N> {
 
     /// Closes every connection. That needs no work on the index.
     pub fn close_rest(&mut self, cause: CloseCause, state: &mut TrackerState, out: Emit) {
-        self.close_brief(u64::MAX, cause, state, out);
+        self.close_brief(CaptureTime::MAX, cause, state, out);
         let Tables { compact, full } = std::mem::take(self).tables;
         compact.drain(|entry| {
             if !state.close_if_plain(entry, cause, out) {
@@ -86,7 +87,13 @@ impl<const N: usize> Store<N> {
 
     /// Closes those last seen before `cutoff_us`. A restore must know by that time alone that they are gone.
     #[inline]
-    pub fn close_brief(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+    pub fn close_brief(
+        &mut self,
+        cutoff_us: CaptureTime,
+        cause: CloseCause,
+        state: &mut TrackerState,
+        out: Emit,
+    ) {
         if self.brief.earliest_us() < cutoff_us {
             self.brief.drain(
                 cutoff_us,
@@ -131,7 +138,7 @@ impl TrackerState {
         let TrackerState { time, marks, early, .. } = self;
         let Some(mut bare) = entry.bare(time.rules()) else { return false };
         let last_us = bare.last_seen_us();
-        if may_retry_late(bare.span_us.into(), time.rules()) || early.has_piece(entry) {
+        if may_retry_late(Micros::from_narrow(bare.span_us), time.rules()) || early.has_piece(entry) {
             return false;
         }
         if cause == CloseCause::Evicted {
@@ -161,7 +168,7 @@ mod tests {
     use crosstap_packet::{Flags, Segment, Side};
     use crosstap_record::{Booking, Output, Record, RecordBatch};
     use crosstap_tcp::Rules;
-    use crosstap_timing::{MILLISECOND, SECOND};
+    use crosstap_timing::{MICROSECOND, MILLISECOND, SECOND};
     use rand::prelude::*;
 
     use super::*;
@@ -171,7 +178,7 @@ mod tests {
     use crate::table::paged::Table;
     use crate::track::outlet::Outlet;
 
-    const START_US: u64 = 6_000 * SECOND;
+    const START_US: CaptureTime = CaptureTime::from_secs(6_000);
 
     #[derive(Debug, Default, PartialEq)]
     struct Seen {
@@ -206,7 +213,7 @@ mod tests {
         let mut half_open = HalfOpen::open(0, &syn, rules).unwrap();
         let flags = Flags::ACK | *[Flags::SYN, Flags::RST].choose(rng).unwrap();
         for _ in 0..rng.random_range(0..5) {
-            syn.time_us += [0, 20, 40 * MILLISECOND, 600 * MILLISECOND, 3 * SECOND].choose(rng).unwrap();
+            syn.time_us += Micros::from_micros(*[0, 20, 40_000, 600_000, 3_000_000].choose(rng).unwrap());
             let answer = Segment { flags, sender: Side::High, seq: 0, ack: 8, ..syn };
             half_open.try_observe(rng.random_range(0..4), [syn, answer].choose(rng).unwrap(), rules);
         }
@@ -217,14 +224,14 @@ mod tests {
     fn close_one(seed: u64, is_short_cut: bool) -> Option<(Seen, usize, u64)> {
         let rng = &mut StdRng::seed_from_u64(seed);
         let rules = Rules {
-            idle_timeout_us: [4, 18].choose(rng).unwrap() * SECOND,
+            idle_timeout_us: *[4, 18].choose(rng).unwrap() * SECOND,
             resume_window_us: 600 * SECOND,
-            max_skew_us: [10, 700].choose(rng).unwrap() * MILLISECOND,
+            max_skew_us: *[10, 700].choose(rng).unwrap() * MILLISECOND,
         };
         let half_open = handshake(rng, &rules);
         let (mut entry, now_us) = (
             EarlyExports::default().brief_entry(&[10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1], half_open),
-            half_open.last_seen_us() + 1,
+            half_open.last_seen_us() + MICROSECOND,
         );
         let mut state =
             TrackerState::new(Timeline::at(rules.into(), now_us, now_us), KeyHasher::new([0; 16]));
@@ -232,7 +239,7 @@ mod tests {
         match rng.random_range(0..4) {
             3 => state.marks.declare_outage(
                 rng.random_ratio(9, 10).then(|| rng.random_range(0..8)),
-                now_us - 1..now_us,
+                now_us - MICROSECOND..now_us,
                 &state.time,
             ),
             0 => {
@@ -257,7 +264,7 @@ mod tests {
                 state.export_wide(&mut table, 0, due, out);
                 entry = table.swap_remove(0);
             }
-            state.early.end_export(if exports { now_us } else { 0 });
+            state.early.end_export(if exports { now_us } else { CaptureTime::ZERO });
             if is_short_cut {
                 return state.close_if_plain(&entry, cause, out);
             }

@@ -2,6 +2,7 @@
 
 use crosstap_packet::TapId;
 use crosstap_record::{BareShape, Output, PartialReason, PartialReasons, PartialScope};
+use crosstap_timing::CaptureTime;
 
 use super::outlet::{Emit, Outlet};
 use super::state::TrackerState;
@@ -19,9 +20,9 @@ const HEAPS_AHEAD: u32 = 5;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Due {
     /// The records of connections last seen before this.
-    pub records_before_us: u64,
+    pub records_before_us: CaptureTime,
     /// The bookings of packets before this.
-    pub bookings_before_us: u64,
+    pub bookings_before_us: CaptureTime,
 }
 
 impl Tracker {

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crosstap_timing::{CaptureTime, MICROSECOND};
+
 use crate::event::CloseCause;
 use crate::table::entry::{Compact, EvictionRank, Full};
 use crate::table::paged::{Due, Table};
@@ -46,7 +48,7 @@ impl Tracker {
         for rank in [EvictionRank::HalfOpen, EvictionRank::Closed, EvictionRank::Open] {
             loop {
                 if self.v4.tables.full.len() + self.v6.tables.full.len() == 0 {
-                    self.state.baselines.free(u64::MAX);
+                    self.state.baselines.free(CaptureTime::MAX);
                 }
                 self.fit_filter();
                 self.v4.shrink(&self.state.hasher);
@@ -127,13 +129,15 @@ impl Tracker {
 
     /// Moves brief connections into the tables if they may be older than the newest victim there, or if there are
     /// too few victims. They take more room there, so it moves about one step's at most. False if there is none.
-    fn move_rivals(&mut self, newest_victim_us: Option<u64>) -> bool {
+    fn move_rivals(&mut self, newest_victim_us: Option<CaptureTime>) -> bool {
         let (v4, v6) = (&self.v4.brief, &self.v6.brief);
-        let (earliest_us, newest_us) =
-            (v4.earliest_us().min(v6.earliest_us()), newest_victim_us.unwrap_or(u64::MAX - 1));
+        let (earliest_us, newest_us) = (
+            v4.earliest_us().min(v6.earliest_us()),
+            newest_victim_us.unwrap_or(CaptureTime::MAX - MICROSECOND),
+        );
         let until_us = newest_us.min(v4.oldest_block_us().min(v6.oldest_block_us()).max(earliest_us));
-        self.v4.move_brief(until_us + 1, &self.state);
-        self.v6.move_brief(until_us + 1, &self.state);
+        self.v4.move_brief(until_us + MICROSECOND, &self.state);
+        self.v6.move_brief(until_us + MICROSECOND, &self.state);
         earliest_us <= until_us
     }
 
@@ -149,15 +153,18 @@ impl Tracker {
     fn oldest(&mut self, rank: EvictionRank, wanted: usize) -> Vec<Victim> {
         let mut found = Vec::new();
         let mut bounds_us = Vec::new();
-        let mut listed_before_us = 0;
+        let mut listed_before_us = CaptureTime::ZERO;
         // A page holds anything from one to dozens of the wanted entries, so each pass adjusts the number of
         // pages by what the last one yielded.
         let mut pages = wanted.div_ceil(16);
-        while found.len() < wanted && listed_before_us < u64::MAX {
+        while found.len() < wanted && listed_before_us < CaptureTime::MAX {
             bounds_us.clear();
             bounds_us.extend(self.v4.bounds_us(rank).chain(self.v6.bounds_us(rank)));
-            let end_us =
-                if pages < bounds_us.len() { *bounds_us.select_nth_unstable(pages).1 + 1 } else { u64::MAX };
+            let end_us = if pages < bounds_us.len() {
+                *bounds_us.select_nth_unstable(pages).1 + MICROSECOND
+            } else {
+                CaptureTime::MAX
+            };
             let before = found.len();
             self.v4
                 .list_silent(rank, listed_before_us..end_us, |due| found.push(Victim { due, is_v6: false }));
@@ -182,11 +189,11 @@ impl<const N: usize> Store<N> {
         self.tables.compact.memory_bytes() + self.brief.memory_bytes()
     }
 
-    fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = u64> {
+    fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = CaptureTime> {
         self.tables.compact.bounds_us(rank).chain(self.tables.full.bounds_us(rank))
     }
 
-    fn list_silent(&mut self, rank: EvictionRank, times_us: Range<u64>, mut list: impl FnMut(Due)) {
+    fn list_silent(&mut self, rank: EvictionRank, times_us: Range<CaptureTime>, mut list: impl FnMut(Due)) {
         self.tables.compact.list_silent(rank, times_us.clone(), &mut list);
         self.tables.full.list_silent(rank, times_us, &mut list);
     }

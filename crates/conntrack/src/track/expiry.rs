@@ -1,6 +1,7 @@
 //! Closes the connections that have been silent for the idle timeout.
 
 use crosstap_record::Output;
+use crosstap_timing::CaptureTime;
 
 use super::outlet::{Emit, Outlet};
 use super::state::TrackerState;
@@ -13,11 +14,11 @@ use crate::table::{Store, Stored};
 impl Tracker {
     /// Says that everything before `horizon_us` has been analysed, and closes every record that has been
     /// silent for the idle timeout by then.
-    pub fn advance(&mut self, horizon_us: u64, out: &mut impl Output) {
+    pub fn advance(&mut self, horizon_us: CaptureTime, out: &mut impl Output) {
         Outlet::with(out, |out| self.advance_to(horizon_us, out));
     }
 
-    pub(super) fn advance_to(&mut self, horizon_us: u64, out: Emit) {
+    pub(super) fn advance_to(&mut self, horizon_us: CaptureTime, out: Emit) {
         self.v4.brief.seal();
         self.v6.brief.seal();
         self.expire(horizon_us, out);
@@ -25,23 +26,23 @@ impl Tracker {
     }
 
     /// Advances to `end_us` and closes all the rest. The tracker can be used again afterwards.
-    pub fn finish(&mut self, end_us: u64, out: &mut impl Output) {
+    pub fn finish(&mut self, end_us: CaptureTime, out: &mut impl Output) {
         Outlet::with(out, |out| self.close_everything(end_us, out));
     }
 
-    fn close_everything(&mut self, end_us: u64, out: Emit) {
+    fn close_everything(&mut self, end_us: CaptureTime, out: Emit) {
         self.expire(end_us, out);
-        self.state.removals.gone_before(EvictionRank::Open, u64::MAX);
+        self.state.removals.gone_before(EvictionRank::Open, CaptureTime::MAX);
         self.state.marks.set_finishing(true);
         self.v4.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
         self.v6.close_rest(CloseCause::EndOfFeed, &mut self.state, out);
         self.state.marks.set_finishing(false);
-        self.state.baselines.free(u64::MAX);
+        self.state.baselines.free(CaptureTime::MAX);
     }
 
     /// Enters the periods that begin before `time_us`, each after closing what was due under the one before.
     #[inline]
-    pub(super) fn follow_schedule(&mut self, time_us: u64, out: Emit) {
+    pub(super) fn follow_schedule(&mut self, time_us: CaptureTime, out: Emit) {
         while self.state.time.next_period_us() < time_us {
             self.enter_next_period(out);
         }
@@ -54,14 +55,14 @@ impl Tracker {
         let old = time.enter_next_period();
         filter.move_ends(|until_us| time.moved_deadline_us(until_us, old));
         self.end_patches();
-        self.v4.move_brief(u64::MAX, &self.state);
-        self.v6.move_brief(u64::MAX, &self.state);
+        self.v4.move_brief(CaptureTime::MAX, &self.state);
+        self.v6.move_brief(CaptureTime::MAX, &self.state);
         self.v4.book_spared(&mut self.state, out);
         self.v6.book_spared(&mut self.state, out);
     }
 
     /// Moves the horizon to `horizon_us`, unless it is there already.
-    fn expire(&mut self, horizon_us: u64, out: Emit) {
+    fn expire(&mut self, horizon_us: CaptureTime, out: Emit) {
         self.follow_schedule(horizon_us, out);
         let state = &mut self.state;
         if horizon_us <= state.time.horizon_us() {
@@ -90,7 +91,13 @@ impl Tracker {
 impl<const N: usize> Store<N> {
     /// Closes every connection last seen before `cutoff_us`.
     #[inline]
-    fn close_before(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+    fn close_before(
+        &mut self,
+        cutoff_us: CaptureTime,
+        cause: CloseCause,
+        state: &mut TrackerState,
+        out: Emit,
+    ) {
         self.close_brief(cutoff_us, cause, state, out);
         if self.tables.compact.earliest_us().min(self.tables.full.earliest_us()) < cutoff_us {
             self.sweep::<Compact>(cutoff_us, cause, state, out);
@@ -99,7 +106,13 @@ impl<const N: usize> Store<N> {
         }
     }
 
-    fn sweep<S: Stored>(&mut self, cutoff_us: u64, cause: CloseCause, state: &mut TrackerState, out: Emit) {
+    fn sweep<S: Stored>(
+        &mut self,
+        cutoff_us: CaptureTime,
+        cause: CloseCause,
+        state: &mut TrackerState,
+        out: Emit,
+    ) {
         /// Few enough to be still in the cache when they are closed.
         const BATCH: usize = 256;
         let mut due = Vec::new();

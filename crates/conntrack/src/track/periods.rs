@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crosstap_timing::CaptureTime;
+
 use super::outlet::Emit;
 use super::state::TrackerState;
 use crate::cpu::prefetch;
@@ -10,7 +12,7 @@ use crate::table::{Store, Stored, in_table};
 
 impl<const N: usize> Store<N> {
     /// Runs the sweeps of the lines after the horizon, up to `horizon_us`.
-    pub fn book_due(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
+    pub fn book_due(&mut self, horizon_us: CaptureTime, state: &mut TrackerState, out: Emit) {
         self.book_table::<Compact>(horizon_us, state, out);
         self.book_table::<Full>(horizon_us, state, out);
     }
@@ -27,7 +29,7 @@ impl<const N: usize> Store<N> {
             .for_each(|slot| self.book_earlier(slot, state.time.horizon_us(), state, out));
     }
 
-    fn book_table<S: Stored>(&mut self, horizon_us: u64, state: &mut TrackerState, out: Emit) {
+    fn book_table<S: Stored>(&mut self, horizon_us: CaptureTime, state: &mut TrackerState, out: Emit) {
         /// Entries between the fetching of one's heap and its booking.
         const LOOK_AHEAD: usize = 4;
         /// Entries between the fetching of one and the first look at it.
@@ -58,21 +60,28 @@ impl<const N: usize> Store<N> {
 
     /// Books what an entry has from earlier periods, before its key gets a packet at `now_us`.
     #[inline]
-    pub fn book_earlier(&mut self, slot: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
+    pub fn book_earlier(&mut self, slot: u32, now_us: CaptureTime, state: &mut TrackerState, out: Emit) {
         if in_table!(&self.tables, slot, |table| table.get(slot).is_overdue(now_us)) {
             self.book_overdue(slot, now_us, state, out);
         }
     }
 
     #[inline(never)]
-    fn book_overdue(&mut self, slot: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
+    fn book_overdue(&mut self, slot: u32, now_us: CaptureTime, state: &mut TrackerState, out: Emit) {
         let mut keeper = state.bookkeeper(out);
         in_table!(&mut self.tables, slot, |table| table
             .update(slot, |entry| keeper.book_overdue(entry, now_us)));
     }
 
     /// Passes what the entry in `slot` has booked to the full one in `successor`, which takes over its packets.
-    pub fn hand_over(&mut self, slot: u32, successor: u32, now_us: u64, state: &mut TrackerState, out: Emit) {
+    pub fn hand_over(
+        &mut self,
+        slot: u32,
+        successor: u32,
+        now_us: CaptureTime,
+        state: &mut TrackerState,
+        out: Emit,
+    ) {
         let mut keeper = state.bookkeeper(out);
         if let Some(booked) = in_table!(&self.tables, slot, |table| keeper.withdraw(table.get(slot), now_us))
         {

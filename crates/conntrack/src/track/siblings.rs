@@ -12,6 +12,7 @@ use crosstap_packet::batch::{KeyPackets, SegmentBatch};
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{PartialReason, PartialReasons};
 use crosstap_tcp::{Bound, Connection, Fit, HalfOpen, Packets, Rules, Siblings, Sighting, flood_goes_on};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::streak::Streak;
 use crate::booking::lines::next_line_us;
@@ -41,7 +42,7 @@ pub(crate) struct SiblingSet<'a, 'b, const N: usize> {
 struct Taint {
     reasons: PartialReasons,
     /// Set if an outage overlaps the connection. See [`Tracked::exposed_since_us`].
-    exposed_since_us: Option<u64>,
+    exposed_since_us: Option<CaptureTime>,
 }
 
 impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
@@ -88,7 +89,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     fn absorb(&mut self, packets: &mut impl Packets) {
         while let Some(now_us) = packets.next_time_us(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now_us, self.state, self.out));
-            let period = Bound { last_us: now_us.max(next_line_us(now_us) - 1), ..Bound::NONE };
+            let period = Bound { last_us: now_us.max(next_line_us(now_us) - MICROSECOND), ..Bound::NONE };
             while packets.next_time_us(period).is_some() {
                 self.absorb_some(packets, period);
             }
@@ -133,7 +134,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     }
 
     /// Whether connections come so fast that the key is full of ones that have overflowed and are still active.
-    fn is_swamped(&self, now_us: u64) -> bool {
+    fn is_swamped(&self, now_us: CaptureTime) -> bool {
         let is_lost = |member| {
             self.reasons(member).contains(PartialReason::Overflow)
                 && flood_goes_on(self.last_seen_us(member), now_us, self.state.time.rules())
@@ -143,7 +144,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     /// Whether `taker`'s review finds the key flooded.
     #[cold]
-    fn fails_review(&self, taker: usize, now_us: u64) -> bool {
+    fn fails_review(&self, taker: usize, now_us: CaptureTime) -> bool {
         let open = Vec::from_iter((0..self.slots.len()).filter(|&member| !self.has_expired(member, now_us)));
         let record = |&member: &usize| {
             let slot = self.slots[member];
@@ -165,7 +166,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     }
 
     #[inline]
-    fn begin_piece(&mut self, member: usize, now_us: u64) {
+    fn begin_piece(&mut self, member: usize, now_us: CaptureTime) {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| self.state.early.begin_piece(
             table.get(slot),
@@ -223,7 +224,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                 if is_taken {
                     let before = entry.as_baseline(self.state.time.rules());
                     entry.conn = Compact(half_open);
-                    self.state.bookkeeper(self.out).book(entry, Some(&before), segment.time_us + 1);
+                    self.state.bookkeeper(self.out).book(entry, Some(&before), segment.time_us + MICROSECOND);
                 }
                 is_taken
             })
@@ -367,7 +368,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let member = self.longest_silent();
         let sibling_id = self.sibling_id(self.slots[member]);
         let overflowed =
-            now_us.saturating_sub(self.last_seen_us(member)) <= self.state.time.rules().max_skew_us;
+            now_us.saturating_since(self.last_seen_us(member)) <= self.state.time.rules().max_skew_us;
         if overflowed {
             let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
             (0..self.slots.len()).for_each(|member| self.propagate(taint, member, now_us));
@@ -384,7 +385,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     /// What a member passes on. One that was picked up midway would know more if a gap had not hidden an earlier piece.
     #[inline]
-    fn taint(&mut self, member: usize, now_us: u64) -> Option<Taint> {
+    fn taint(&mut self, member: usize, now_us: CaptureTime) -> Option<Taint> {
         let mut since_us = self.exposed_since_us(member);
         if self.may_follow_outage(since_us, now_us) {
             let slot = self.slots[member];
@@ -398,21 +399,22 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     /// Whether an outage up to `now_us` may have hidden anything of a connection that is exposed `since_us`.
     #[inline]
-    fn may_follow_outage(&mut self, since_us: u64, now_us: u64) -> bool {
+    fn may_follow_outage(&mut self, since_us: CaptureTime, now_us: CaptureTime) -> bool {
         let earliest_us = self.state.time.silent_before_us(self.state.time.resumable_since_us(since_us));
-        self.state.marks.has_outage(earliest_us..now_us.saturating_add(1))
+        self.state.marks.has_outage(earliest_us..now_us.saturating_add(MICROSECOND))
     }
 
     #[inline]
-    fn taint_since(&mut self, since_us: u64, member: usize, now_us: u64) -> Option<Taint> {
+    fn taint_since(&mut self, since_us: CaptureTime, member: usize, now_us: CaptureTime) -> Option<Taint> {
         let reasons = self.reasons(member);
-        let touched = self.state.marks.has_outage(self.state.time.silent_before_us(since_us)..now_us + 1);
+        let touched =
+            self.state.marks.has_outage(self.state.time.silent_before_us(since_us)..now_us + MICROSECOND);
         ((touched || !reasons.is_empty()) && !self.has_expired(member, now_us))
             .then_some(Taint { reasons, exposed_since_us: touched.then_some(since_us) })
     }
 
     /// Whether `taint` says anything that a live member is not tainted with already.
-    fn is_new_to(&mut self, taint: Taint, member: usize, now_us: u64) -> bool {
+    fn is_new_to(&mut self, taint: Taint, member: usize, now_us: CaptureTime) -> bool {
         match self.taint_since(self.exposed_since_us(member), member, now_us) {
             Some(own) => {
                 taint.reasons.0 & !own.reasons.0 != 0
@@ -423,7 +425,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     }
 
     /// Passes `taint` on to a member.
-    fn propagate(&mut self, taint: Taint, member: usize, now_us: u64) {
+    fn propagate(&mut self, taint: Taint, member: usize, now_us: CaptureTime) {
         if !self.is_new_to(taint, member, now_us) {
             return;
         }
@@ -439,7 +441,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     /// Whether a member is past its idle timeout but not yet closed. It must be treated as closed, so that
     /// records do not depend on when expiry runs.
-    fn has_expired(&self, member: usize, now_us: u64) -> bool {
+    fn has_expired(&self, member: usize, now_us: CaptureTime) -> bool {
         now_us >= self.state.time.deadline_us(self.last_seen_us(member))
     }
 
@@ -475,7 +477,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     }
 
     /// Orders the members by age, whatever slots they happen to have.
-    fn age_order(&self, slot: u32) -> (u64, u8) {
+    fn age_order(&self, slot: u32) -> (CaptureTime, u8) {
         in_table!(&self.store.tables, slot, |table| (
             table.get(slot).conn.first_seen_us(),
             table.get(slot).sibling_id
@@ -489,7 +491,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     }
 
     #[inline]
-    fn exposed_since_us(&self, member: usize) -> u64 {
+    fn exposed_since_us(&self, member: usize) -> CaptureTime {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| table.get(slot).conn.exposed_since_us())
     }
@@ -502,7 +504,7 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
     }
 
     #[inline]
-    fn last_seen_us(&self, member: usize) -> u64 {
+    fn last_seen_us(&self, member: usize) -> CaptureTime {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| table.get(slot).conn.last_seen_us())
     }
@@ -521,7 +523,7 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
         });
     }
 
-    fn remove(&mut self, member: usize, successor: usize, now_us: u64) -> Connection {
+    fn remove(&mut self, member: usize, successor: usize, now_us: CaptureTime) -> Connection {
         if let Some(taint) = self.taint(member, now_us) {
             self.propagate(taint, successor, now_us);
         }

@@ -2,6 +2,7 @@
 
 use crosstap_packet::Segment;
 use crosstap_record::PartialReason;
+use crosstap_timing::CaptureTime;
 
 use super::outlet::Emit;
 use crate::booking::Bookkeeper;
@@ -81,7 +82,7 @@ impl TrackerState {
         }
     }
 
-    pub fn note_eviction(&mut self, hash: u64, last_seen_us: u64) {
+    pub fn note_eviction(&mut self, hash: u64, last_seen_us: CaptureTime) {
         self.filter.insert(hash, self.time.deadline_us(last_seen_us));
         if self.early.has_exported(last_seen_us) {
             // Like a dormant connection, it has no record left to export.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use crosstap_packet::TapId;
 use crosstap_record::Output;
 use crosstap_slice::{Keys, PlainRun};
+use crosstap_timing::CaptureTime;
 
 use super::batch::{RunScratch, Scratch};
 use super::outlet::{Emit, Outlet};
@@ -16,7 +17,7 @@ impl Tracker {
     pub fn analyse(
         &mut self,
         scratch: &mut Scratch,
-        step: Range<u64>,
+        step: Range<CaptureTime>,
         slices: &[(TapId, &[u8])],
         out: &mut impl Output,
     ) {
@@ -31,7 +32,7 @@ impl Tracker {
     pub fn analyse_runs(
         &mut self,
         RunScratch { reader, batch, queue }: &mut RunScratch,
-        step: Range<u64>,
+        step: Range<CaptureTime>,
         runs: &[PlainRun],
         keys: Keys,
         out: &mut impl Output,
@@ -45,7 +46,7 @@ impl Tracker {
         });
     }
 
-    pub(super) fn begin_step(&mut self, step: &Range<u64>, out: Emit) {
+    pub(super) fn begin_step(&mut self, step: &Range<CaptureTime>, out: Emit) {
         self.advance_to(step.start, out);
         self.follow_schedule(step.end, out);
         self.state.time.advance_clock(step.end);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_tcp::Rules;
+use crosstap_timing::CaptureTime;
 
 use super::state::TrackerState;
 use crate::marks::unwatched::CaptureSpans;
@@ -49,7 +50,10 @@ pub struct Stats {
 impl Tracker {
     /// An empty tracker with the largest budget. `hash_key` is a secret, and must be the same for a restore.
     pub fn new(rules: impl Into<Schedule>, hash_key: [u8; 16]) -> Tracker {
-        let state = TrackerState::new(Timeline::at(rules.into(), 0, 0), KeyHasher::new(hash_key));
+        let state = TrackerState::new(
+            Timeline::at(rules.into(), CaptureTime::ZERO, CaptureTime::ZERO),
+            KeyHasher::new(hash_key),
+        );
         Tracker {
             v4: Store::default(),
             v6: Store::default(),
@@ -113,7 +117,7 @@ impl Tracker {
 
     /// Says that `tap` may have missed packets during `interval`. Call it before analysing or advancing
     /// past the interval's start.
-    pub fn declare_gap(&mut self, tap: TapId, interval: Range<u64>) {
+    pub fn declare_gap(&mut self, tap: TapId, interval: Range<CaptureTime>) {
         self.state.marks.declare_outage(Some(tap), interval, &self.state.time);
     }
 
@@ -124,12 +128,12 @@ impl Tracker {
     }
 
     /// Says that some tap skipped TCP in tunnels that may be real, throughout `interval`.
-    pub fn declare_skipped_tunnels(&mut self, interval: Range<u64>) {
+    pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>) {
         self.state.marks.declare_skipped_tunnels(interval, &self.state.time);
     }
 
     /// Says that what the shard knew of `interval` is lost.
-    pub fn declare_state_lost(&mut self, interval: Range<u64>) {
+    pub fn declare_state_lost(&mut self, interval: Range<CaptureTime>) {
         self.state.marks.declare_outage(None, interval, &self.state.time);
     }
 }

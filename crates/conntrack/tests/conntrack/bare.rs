@@ -4,11 +4,12 @@ use crosstap_conntrack::{Keys, PlainRun, Rules, RunScratch, Tracker};
 use crosstap_packet::{Flags, Side};
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::RowStore;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sightings_in, sorted, steps};
 use crate::traffic::{Endpoints, Sighting, in_order};
-use crate::{DEFAULTS, MS, RULES, SECOND, START_US, model, seeds, traffic};
+use crate::{DEFAULTS, MS, RULES, START_US, model, seeds, traffic};
 
 /// SYNs around the end of a minute, at up to four taps, with late copies, a few retries, and some answers.
 fn scan(rng: &mut StdRng, count: u32) -> Vec<Sighting> {
@@ -21,14 +22,15 @@ fn scan(rng: &mut StdRng, count: u32) -> Vec<Sighting> {
         let answer =
             [Flags::RST | Flags::ACK, Flags::SYN | Flags::ACK].into_iter().find(|_| rng.random_ratio(1, 4));
         if let Some(flags) = answer {
-            let time_us = syn.segment.time_us + *[0, 30 * MS, 150 * MS].choose(rng).unwrap();
+            let time_us = syn.segment.time_us + *[Micros::ZERO, 30 * MS, 150 * MS].choose(rng).unwrap();
             let answer = ends.send(time_us, Side::High, flags, 0);
             let taps = rng.random_range(1..4);
             sightings.extend((0..4).choose_multiple(rng, taps).into_iter().map(|tap| (tap, answer)));
         }
         for _ in 0..*[1, 1, 1, 2, 2, 3, 4].choose(rng).unwrap() {
             sightings.push((rng.random_range(0..4), syn));
-            syn.segment.time_us += *[0, 20, 5 * MS, 40 * MS, 600 * MS, 3 * SECOND].choose(rng).unwrap();
+            syn.segment.time_us +=
+                *[Micros::ZERO, 20 * MICROSECOND, 5 * MS, 40 * MS, 600 * MS, 3 * SECOND].choose(rng).unwrap();
         }
     }
     sightings
@@ -56,7 +58,7 @@ fn the_bookings_of_a_scan_add_up_to_its_records_through_gaps_and_evictions() {
 fn a_flood_comes_in_batches_although_a_gap_lies_ahead() {
     let syns = (0..1000).map(|number| Endpoints::new(number, 7).syn(START_US + 3 * MS * u64::from(number)));
     let (sightings, mut shard) = (traffic::at_one_tap(syns), Shard::new());
-    shard.tracker.declare_gap(0, START_US + 10 * SECOND..u64::MAX);
+    shard.tracker.declare_gap(0, START_US + 10 * SECOND..CaptureTime::MAX);
     shard.feed(&sightings);
     assert!(!shard.records.is_empty());
     assert_eq!(shard.finish(end_of(&sightings)).len(), 1000);
@@ -67,7 +69,7 @@ fn a_flood_comes_in_batches_although_a_gap_lies_ahead() {
 fn what_begins_soon_after_a_gap_comes_in_batches_too() {
     let syns = (0..100).map(|number| Endpoints::new(number, 7).syn(START_US + 60 * SECOND));
     let (sightings, mut shard) = (traffic::at_one_tap(syns), Shard::with_rules(DEFAULTS));
-    shard.tracker.declare_gap(0, 0..START_US);
+    shard.tracker.declare_gap(0, CaptureTime::ZERO..START_US);
     shard.feed(&sightings);
     let records = shard.finish(end_of(&sightings));
     assert!(records.iter().all(|record| record.partial_reasons.contains(PartialReason::AfterGap)));
@@ -93,8 +95,9 @@ fn a_large_scan_has_the_models_records_through_failovers() {
 #[test]
 fn a_flood_fits_in_less_room_than_entries_take_and_loses_its_oldest_first() {
     const SYNS: u32 = 60_000;
-    let syns =
-        (0..SYNS).map(|number| Endpoints::new(3 * number + 1, 7).syn(START_US + 250 * u64::from(number)));
+    let syns = (0..SYNS).map(|number| {
+        Endpoints::new(3 * number + 1, 7).syn(START_US + 250 * MICROSECOND * u64::from(number))
+    });
     let (sightings, mut shard) = (traffic::at_one_tap(syns), Shard::with_rules(DEFAULTS));
     shard.set_budget(40 * SYNS as usize);
     shard.feed(&sightings);
@@ -147,5 +150,5 @@ fn a_log_that_is_never_empty_outlasts_its_blocks_numbers() {
         let packets = [at(0).syn(now_us), at(5).syn(now_us)].into_iter().take(1 + (number % 9 / 8) as usize);
         shard.analyse(now_us..now_us + 100 * MS, &traffic::at_one_tap(packets));
     }
-    assert_eq!(shard.finish(u64::MAX).len(), STEPS as usize);
+    assert_eq!(shard.finish(CaptureTime::MAX).len(), STEPS as usize);
 }

@@ -6,15 +6,16 @@ use std::ops::Range;
 use crosstap_conntrack::{Period, Rules, Schedule};
 use crosstap_packet::{Flags, Packet, Segment, Side, TapId};
 use crosstap_record::{Ending, PartialScope};
+use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted, steps};
 use crate::sums::Sums;
 use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap, in_order};
-use crate::{MS, RULES, SECOND, START_US, seeds};
+use crate::{MS, RULES, START_US, random_below, seeds};
 
-const MINUTE: u64 = 60 * SECOND;
-const DEFAULTS: Rules = Rules { idle_timeout_us: 18 * SECOND, resume_window_us: 10 * MINUTE, ..RULES };
+const DEFAULTS: Rules =
+    Rules { idle_timeout_us: Micros::from_secs(18), resume_window_us: MINUTE.times(10), ..RULES };
 
 /// Either unruly traffic, slowed down to span minutes, or a carrier's with much loss and long silences.
 fn harsh_traffic(rng: &mut StdRng, seed: u64) -> Vec<Sighting> {
@@ -22,7 +23,7 @@ fn harsh_traffic(rng: &mut StdRng, seed: u64) -> Vec<Sighting> {
         return traffic::generated(&format!(
             "carrier,seed={seed},taps={TAPS},start={},duration=200s,pps=150,packets=40,data=40%,established=30,\
              loss=8%,pair-loss=10%,reorder=3%,reuse=40%,clock-skew=20ms,silent=1,silence=90s",
-            START_US / SECOND
+            START_US.since_zero().as_secs()
         ));
     }
     let (mut sightings, slowing) = (traffic::random(rng, 120), rng.random_range(1..12));
@@ -32,10 +33,13 @@ fn harsh_traffic(rng: &mut StdRng, seed: u64) -> Vec<Sighting> {
     sightings
 }
 
-fn random_outages(rng: &mut StdRng, end_us: u64) -> Vec<(TapId, Range<u64>)> {
+fn random_outages(rng: &mut StdRng, end_us: CaptureTime) -> Vec<(TapId, Range<CaptureTime>)> {
     let outage = |rng: &mut StdRng| {
-        let start_us = rng.random_range(START_US..end_us);
-        (rng.random_range(0..=TAPS), start_us..start_us + rng.random_range(1..10 * SECOND))
+        let start_us = START_US + random_below(rng, end_us - START_US);
+        (
+            rng.random_range(0..=TAPS),
+            start_us..start_us + Micros::from_micros(rng.random_range(1..10_000_000)),
+        )
     };
     (0..rng.random_range(0..4)).map(|_| outage(rng)).collect()
 }
@@ -50,7 +54,7 @@ fn random_plan(rng: &mut StdRng, rules: Rules) -> Plan {
 }
 
 fn random_rules(rng: &mut StdRng) -> Rules {
-    Rules { idle_timeout_us: SECOND * [2, 9, 18, 18, 18, 70].choose(rng).unwrap(), ..DEFAULTS }
+    Rules { idle_timeout_us: SECOND * *[2, 9, 18, 18, 18, 70].choose(rng).unwrap(), ..DEFAULTS }
 }
 
 /// `Plan::run_booking` itself holds the totals against the records'.
@@ -84,7 +88,7 @@ fn links_leave_out_the_same_loss_as_the_totals() {
         let mut sightings = traffic::generated(&format!(
             "carrier,seed={seed},taps={TAPS},start={},duration=100s,pps=2000,packets=3000,data=90%,\
              established=30,pair-loss=10%,reuse=0%",
-            START_US / SECOND
+            START_US.since_zero().as_secs()
         ));
         // The totals leave out all of a young connection that meets a gap, and links do not. So keep the old ones.
         let mut busy_until_us = HashMap::new();
@@ -147,10 +151,10 @@ fn short_connections_are_counted_as_their_records_although_they_cross_lines() {
 
 /// A segment and its acknowledgement every 100 ms for four minutes. `rtt_us` and `is_lost` go by the time since
 /// the start.
-fn transfer(rtt_us: impl Fn(u64) -> u64, is_lost: impl Fn(u64) -> bool) -> Vec<Sighting> {
+fn transfer(rtt_us: impl Fn(Micros) -> Micros, is_lost: impl Fn(Micros) -> bool) -> Vec<Sighting> {
     let mut ends = Endpoints::new(1, 7);
     let mut packets = ends.establish(START_US, MS)[..3].to_vec();
-    for at_us in (100 * MS..4 * MINUTE).step_by(100 * MS as usize) {
+    for at_us in (1..2_400).map(|round| round * 100 * MS) {
         let mut data = ends.data(START_US + at_us);
         packets.push(data);
         if is_lost(at_us) {
@@ -163,9 +167,9 @@ fn transfer(rtt_us: impl Fn(u64) -> u64, is_lost: impl Fn(u64) -> bool) -> Vec<S
 }
 
 /// Fails over after every second, and shows `check` each time and what has been booked by then.
-fn follow(shard: &mut Shard, sightings: &[Sighting], until_us: u64, mut check: impl FnMut(u64, &Sums)) {
+fn follow(shard: &mut Shard, sightings: &[Sighting], until_us: Micros, mut check: impl FnMut(Micros, &Sums)) {
     let mut steps = steps(sightings, SECOND).peekable();
-    for end_us in (START_US + SECOND..=START_US + until_us).step_by(SECOND as usize) {
+    for end_us in (1..=until_us.as_secs()).map(|second| START_US + second * SECOND) {
         if let Some((step, sightings)) = steps.next_if(|(step, _)| step.end == end_us) {
             shard.analyse(step, sightings);
         }
@@ -177,14 +181,14 @@ fn follow(shard: &mut Shard, sightings: &[Sighting], until_us: u64, mut check: i
 
 #[test]
 fn an_open_transfers_loss_and_delay_are_booked_in_their_minutes_within_a_period() {
-    let is_lost = |at_us| at_us / MINUTE == 1 && at_us % SECOND == 0;
-    let sightings = transfer(|at_us| if at_us / MINUTE == 2 { 51 * MS } else { MS }, is_lost);
+    let is_lost = |at_us: Micros| at_us / MINUTE == 1 && at_us % SECOND == Micros::ZERO;
+    let sightings = transfer(|at_us: Micros| if at_us / MINUTE == 2 { 51 * MS } else { MS }, is_lost);
     let mut shard = Shard::with_rules(DEFAULTS);
     follow(&mut shard, &sightings, 4 * MINUTE, |now_us, sums| {
         let due = sightings.partition_point(|(_, packet)| {
             packet.segment.time_us < START_US + now_us / (10 * SECOND) * 10 * SECOND
         });
-        assert_eq!(sums.sum("packets", |_| true), due as i64, "{now_us}");
+        assert_eq!(sums.sum("packets", |_| true), due as i64, "{now_us:?}");
     });
     assert_eq!(shard.records, []);
     assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0]);
@@ -213,7 +217,7 @@ fn retries(syn: Packet, after_seconds: &[u64]) -> Vec<Packet> {
     let retry = |seconds: &u64| {
         let mut retry = syn;
         (retry.segment.time_us, retry.segment.ip_id) =
-            (syn.segment.time_us + seconds * SECOND, *seconds as u16);
+            (syn.segment.time_us + *seconds * SECOND, *seconds as u16);
         retry
     };
     after_seconds.iter().map(retry).collect()
@@ -229,9 +233,9 @@ fn a_handshake_that_is_retried_is_unanswered_in_its_first_minute_until_it_is_ans
     follow(&mut shard, &sightings, 2 * MINUTE, |now_us, sums| {
         let expected = [(61, "unanswered"), (73, "half_open"), (80, "complete")]
             .iter()
-            .rfind(|(from, _)| now_us >= from * SECOND);
-        assert_eq!(sums.by_minute("connections"), [expected.is_some().into(), 0], "{now_us}");
-        expected.inspect(|(_, handshake)| assert_eq!(sums.by_minute(handshake), [1, 0], "{now_us}"));
+            .rfind(|(from, _)| now_us >= *from * SECOND);
+        assert_eq!(sums.by_minute("connections"), [expected.is_some().into(), 0], "{now_us:?}");
+        expected.inspect(|(_, handshake)| assert_eq!(sums.by_minute(handshake), [1, 0], "{now_us:?}"));
         if now_us == 70 * SECOND {
             assert_eq!(
                 [sums.by_minute("handshake_retries"), sums.by_minute("retransmissions")],
@@ -253,7 +257,7 @@ fn a_lone_syn_is_booked_within_twenty_seconds_whatever_the_idle_timeout() {
             |now_us, sums| {
                 assert!(
                     now_us < 29 * SECOND || sums.by_minute("unanswered") == [1],
-                    "{idle_timeout_us} {now_us}"
+                    "{idle_timeout_us:?} {now_us:?}"
                 );
             },
         );
@@ -262,7 +266,8 @@ fn a_lone_syn_is_booked_within_twenty_seconds_whatever_the_idle_timeout() {
 
 #[test]
 fn a_tap_gets_the_traffic_of_the_periods_in_which_it_saw_the_connection() {
-    let mut sightings = transfer(|_| MS, |at_us| at_us / MINUTE == 3 && at_us % SECOND == 0);
+    let mut sightings =
+        transfer(|_| MS, |at_us: Micros| at_us / MINUTE == 3 && at_us % SECOND == Micros::ZERO);
     let is_moved = |packet: &Packet| packet.segment.time_us > START_US + 115 * SECOND;
     sightings.iter_mut().for_each(|(tap, packet)| *tap = is_moved(packet).into());
     let mut shard = Shard::with_rules(DEFAULTS);
@@ -278,7 +283,7 @@ fn a_tap_gets_the_traffic_of_the_periods_in_which_it_saw_the_connection() {
 
 #[test]
 fn a_minute_has_its_own_extremes_of_rtt_although_the_connection_has_had_greater_ones() {
-    let rtt_us = |at_us| match at_us / (100 * MS) {
+    let rtt_us = |at_us: Micros| match at_us / (100 * MS) {
         100 => 90 * MS,
         101 => 5 * MS,
         900 => 80 * MS,
@@ -344,7 +349,8 @@ fn no_record_depends_on_where_the_lines_fall() {
     // The last three have shown a dependence on the time of day.
     for seed in seeds(300).chain([538, 1150, 1870]) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (sightings, shift_us) = (harsh_traffic(rng, seed), rng.random_range(1..MINUTE));
+        let (sightings, shift_us) =
+            (harsh_traffic(rng, seed), Micros::from_micros(rng.random_range(1..MINUTE.as_micros())));
         let mut later = sightings.clone();
         later.iter_mut().for_each(|(_, packet)| packet.segment.time_us += shift_us);
         let plan = Plan { chances: [0.0; 3], ..random_plan(rng, DEFAULTS) };
@@ -362,7 +368,7 @@ fn no_record_depends_on_where_the_lines_fall() {
 fn a_loss_that_was_booked_and_revised_leaves_no_trace_in_the_record() {
     let [before_a_line, between_lines] = [8, 2].map(|start_s| {
         let (mut ends, start_us) = (Endpoints::new(1, 7), START_US + start_s * SECOND);
-        let again = |mut packet: Packet, after_us: u64, ttl| {
+        let again = |mut packet: Packet, after_us: Micros, ttl| {
             (packet.segment.time_us, packet.segment.ttl) = (packet.segment.time_us + after_us, ttl);
             packet
         };
@@ -386,7 +392,11 @@ fn a_loss_that_was_booked_and_revised_leaves_no_trace_in_the_record() {
 fn a_longer_idle_timeout_books_what_was_about_to_close() {
     let mut shard = Shard::with_rules(DEFAULTS);
     let mut schedule = Schedule::from(DEFAULTS);
-    schedule.change(Period { from_us: START_US + 21 * SECOND, idle_timeout_us: MINUTE, resume_window_us: 0 });
+    schedule.change(Period {
+        from_us: START_US + 21 * SECOND,
+        idle_timeout_us: MINUTE,
+        resume_window_us: Micros::ZERO,
+    });
     shard.tracker.set_schedule(schedule);
     shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(START_US + 4 * SECOND)]));
     shard.advance(START_US + 22 * SECOND);
@@ -447,8 +457,8 @@ fn a_handshake_that_is_answered_after_the_idle_timeout_is_replaced_in_its_first_
         let mut shard = Shard::with_rules(DEFAULTS);
         follow(&mut shard, &sightings, 4 * MINUTE, |now_us, sums| {
             let counts = ["unanswered", "inferred"].map(|what| sums.sum(what, |_| true));
-            assert!(!(30 * SECOND..answered_us).contains(&now_us) || counts == [1, 0], "{now_us}");
-            assert!(now_us < answered_us + 20 * SECOND || counts == [0, 1], "{now_us}");
+            assert!(!(30 * SECOND..answered_us).contains(&now_us) || counts == [1, 0], "{now_us:?}");
+            assert!(now_us < answered_us + 20 * SECOND || counts == [0, 1], "{now_us:?}");
         });
         assert!(shard.records.len() > 1);
         assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0]);

@@ -3,16 +3,17 @@
 use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_slice::Encoder;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 
 use crate::drive::{Shard, end_of, sightings_in, sorted};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{HASH_KEY, IDLE_US, MS, RULES, SECOND, START_US};
+use crate::{HASH_KEY, IDLE_US, MS, RULES, START_US};
 
 #[test]
 fn a_segment_joins_until_one_microsecond_before_the_timeout() {
-    for (silence_us, records) in [(IDLE_US - 1, 1), (IDLE_US, 2)] {
+    for (silence_us, records) in [(IDLE_US - MICROSECOND, 1), (IDLE_US, 2)] {
         let mut ends = Endpoints::new(1, 7);
-        let mut packets = ends.establish(START_US, 0).to_vec();
+        let mut packets = ends.establish(START_US, Micros::ZERO).to_vec();
         packets.push(ends.data(START_US + silence_us));
         let mut shard = Shard::new();
         shard.analyse(START_US..START_US + 10 * SECOND, &at_one_tap(packets));
@@ -23,11 +24,11 @@ fn a_segment_joins_until_one_microsecond_before_the_timeout() {
 #[test]
 fn a_record_closes_exactly_when_the_horizon_reaches_its_timeout() {
     let mut shard = Shard::new();
-    let mut packets = Endpoints::new(1, 7).establish(START_US + 5, 0).to_vec();
-    packets.push(Endpoints::new(2, 7).syn(START_US + 6));
+    let mut packets = Endpoints::new(1, 7).establish(START_US + 5 * MICROSECOND, Micros::ZERO).to_vec();
+    packets.push(Endpoints::new(2, 7).syn(START_US + 6 * MICROSECOND));
     shard.feed(&at_one_tap(packets));
     for (after_us, closed) in [(4, 0), (5, 1), (6, 2)] {
-        shard.advance(START_US + IDLE_US + after_us);
+        shard.advance(START_US + IDLE_US + Micros::from_micros(after_us));
         assert_eq!(shard.records.len(), closed);
     }
 }
@@ -35,10 +36,10 @@ fn a_record_closes_exactly_when_the_horizon_reaches_its_timeout() {
 #[test]
 fn time_may_start_at_zero_and_jump_to_the_end() {
     let mut shard = Shard::new();
-    shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(0)]));
-    shard.advance(IDLE_US - 1);
+    shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(CaptureTime::ZERO)]));
+    shard.advance(CaptureTime::ZERO + IDLE_US - MICROSECOND);
     assert!(shard.records.is_empty());
-    shard.advance(u64::MAX);
+    shard.advance(CaptureTime::MAX);
     assert_eq!(shard.records[0].ending, Ending::Idle);
 }
 
@@ -65,7 +66,7 @@ fn two_runs_of_one_key_in_one_slice_are_merged_like_any_others() {
     assert_eq!(records, crate::model::records(&at_one_tap(packets), START_US + SECOND));
 }
 
-fn generations(count: u32, apart_us: u64) -> Vec<crosstap_record::Record> {
+fn generations(count: u32, apart_us: Micros) -> Vec<crosstap_record::Record> {
     let mut packets = Vec::new();
     for generation in 0..count {
         let mut ends = Endpoints::new(1, generation.wrapping_mul(0x9e37_79b1));
@@ -75,7 +76,9 @@ fn generations(count: u32, apart_us: u64) -> Vec<crosstap_record::Record> {
     }
     let sightings = at_one_tap(packets);
     let mut shard = Shard::new();
-    for part in sightings.chunk_by(|a, b| a.1.segment.time_us / SECOND == b.1.segment.time_us / SECOND) {
+    for part in
+        sightings.chunk_by(|a, b| a.1.segment.time_us.floor(SECOND) == b.1.segment.time_us.floor(SECOND))
+    {
         shard.feed(part);
         shard.fail_over();
     }
@@ -98,7 +101,7 @@ fn a_port_reused_every_two_milliseconds_gives_one_whole_record_each_time() {
 fn reuse_so_fast_that_a_skewed_taps_copies_could_go_astray_is_marked() {
     // Each has its own record until the ports count as flooded, and one record then counts the rest.
     for count in [65, 300] {
-        let records = generations(count, 80);
+        let records = generations(count, 80 * MICROSECOND);
         assert_eq!(records.len(), 65);
         assert!(records.iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow)));
     }

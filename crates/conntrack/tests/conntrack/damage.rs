@@ -4,10 +4,11 @@ use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::{Parsed, Parser};
 use crosstap_record::Record;
 use crosstap_slice::{Encoder, Grid, check};
+use crosstap_timing::SECOND;
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
-use crate::{DEFAULTS, HASH_KEY, SECOND, seeds};
+use crate::{DEFAULTS, HASH_KEY, seeds};
 
 #[test]
 fn every_packet_of_a_damaged_slice_that_passes_the_check_is_in_a_record() {

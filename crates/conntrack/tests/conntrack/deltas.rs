@@ -1,11 +1,12 @@
 //! Patches, and what a restore does with deltas that it should not have been given.
 
 use crosstap_conntrack::{Period, RestoreError, Tracker};
+use crosstap_timing::{Micros, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted, steps};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{DEFAULTS, HASH_KEY, MS, RULES, SECOND, START_US, seeds, traffic};
+use crate::{DEFAULTS, HASH_KEY, MS, RULES, START_US, random_below, seeds, traffic};
 
 /// Deltas with every kind of content.
 fn deltas() -> Vec<Vec<u8>> {
@@ -100,10 +101,10 @@ fn a_failover_loses_no_patched_connection() {
         for number in 0..40 {
             let (mut ends, mut now_us) =
                 (Endpoints::new(number, rng.random()), START_US + number as u64 * 300 * MS);
-            packets.extend(ends.establish(now_us, 0));
+            packets.extend(ends.establish(now_us, Micros::ZERO));
             let pace_us = *[2, 8, 19].choose(rng).unwrap() * SECOND;
             while now_us < START_US + 60 * SECOND {
-                now_us += rng.random_range(0..pace_us);
+                now_us += random_below(rng, pace_us);
                 packets.push(ends.data(now_us));
             }
         }
@@ -111,7 +112,7 @@ fn a_failover_loses_no_patched_connection() {
         let changes = vec![Period {
             from_us: START_US + 2 * SECOND * rng.random_range(10..30),
             idle_timeout_us: SECOND * rng.random_range(2..20),
-            resume_window_us: 0,
+            resume_window_us: Micros::ZERO,
         }];
         let step_us = *[500 * MS, 2 * SECOND].choose(rng).unwrap();
         let plan = Plan { rules: DEFAULTS, step_us, shards: 1, changes, ..Plan::random(rng) };

@@ -2,13 +2,14 @@
 
 use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{Ending, PartialReason, PartialScope, Record};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{DEFAULTS, IDLE_US, MS, SECOND, START_US, WINDOW_US, seeds};
+use crate::{DEFAULTS, IDLE_US, MS, START_US, WINDOW_US, seeds};
 
-fn syn_at(key_number: u32, time_us: u64) -> Packet {
+fn syn_at(key_number: u32, time_us: CaptureTime) -> Packet {
     Endpoints::new(key_number, 7).syn(time_us)
 }
 
@@ -16,8 +17,10 @@ fn syn_at(key_number: u32, time_us: u64) -> Packet {
 fn silent(count: u32) -> (Shard, Vec<Endpoints>) {
     let mut ends: Vec<_> = (0..count).map(|number| Endpoints::new(number, 7)).collect();
     let mut shard = Shard::new();
-    let starts_us = (START_US..).step_by(MS as usize);
-    shard.feed(&at_one_tap(ends.iter_mut().zip(starts_us).flat_map(|(ends, us)| ends.establish(us, 0))));
+    let starts_us = (0..).map(|number| START_US + MS * number);
+    shard.feed(&at_one_tap(
+        ends.iter_mut().zip(starts_us).flat_map(|(ends, us)| ends.establish(us, Micros::ZERO)),
+    ));
     shard.commit(START_US + IDLE_US + SECOND);
     assert_eq!(
         [shard.records.drain(..).count() as u64, shard.tracker.stats().dormant],
@@ -34,8 +37,8 @@ pub fn reasons(record: &Record) -> Vec<PartialReason> {
 fn it_outlives_many_deltas_and_is_in_exactly_one_of_those_needed() {
     let (mut shard, mut ends) = silent(100);
     let stored_bytes = shard.deltas.back().unwrap().1.len();
-    let resume_us = START_US + IDLE_US + WINDOW_US - 1;
-    for now_us in (START_US + IDLE_US + SECOND..resume_us).step_by(300 * MS as usize) {
+    let resume_us = START_US + IDLE_US + WINDOW_US - MICROSECOND;
+    for now_us in (START_US + IDLE_US + SECOND).steps_until(resume_us, 300 * MS) {
         shard.commit(now_us);
         shard.fail_over();
         assert_eq!(shard.deltas.iter().filter(|(_, delta)| delta.len() > stored_bytes / 2).count(), 1);
@@ -78,7 +81,7 @@ fn a_gap_in_the_silence_marks_the_later_piece_with_its_scope() {
 #[test]
 fn a_gap_at_a_tap_that_saw_only_an_earlier_piece_touches_its_counts() {
     let (mut shard, mut ends) = silent(1);
-    shard.tracker.declare_gap(0, START_US + 3 * SECOND..u64::MAX);
+    shard.tracker.declare_gap(0, START_US + 3 * SECOND..CaptureTime::MAX);
     shard.feed(&[(1, ends[0].data(START_US + 4 * SECOND))]);
     let record = &shard.finish(START_US + 60 * SECOND)[0];
     assert_eq!(reasons(record), [PartialReason::TapGap, PartialReason::EarlierTapGap]);
@@ -87,9 +90,10 @@ fn a_gap_at_a_tap_that_saw_only_an_earlier_piece_touches_its_counts() {
 
 #[test]
 fn a_gap_that_may_hide_an_earlier_piece_is_named_only_by_what_is_picked_up_midway() {
-    for (after_us, is_marked) in [(IDLE_US + WINDOW_US - 1, true), (2 * IDLE_US + WINDOW_US, false)] {
+    for (after_us, is_marked) in [(IDLE_US + WINDOW_US - MICROSECOND, true), (2 * IDLE_US + WINDOW_US, false)]
+    {
         let mut shard = Shard::new();
-        shard.tracker.declare_gap(0, START_US - SECOND..START_US + 1);
+        shard.tracker.declare_gap(0, START_US - SECOND..START_US + MICROSECOND);
         (1..after_us / SECOND).for_each(|second| shard.commit(START_US + second * SECOND));
         shard.fail_over();
         let now_us = START_US + after_us;
@@ -131,7 +135,9 @@ fn a_connection_that_moved_on_unseen_begins_an_ambiguous_record() {
 fn the_longest_silent_are_evicted_before_any_open_one_and_their_later_pieces_say_so() {
     let (mut shard, mut ends) = silent(600);
     let now_us = START_US + IDLE_US + SECOND;
-    shard.feed(&at_one_tap((1000..1300).flat_map(|number| Endpoints::new(number, 7).establish(now_us, 0))));
+    shard.feed(&at_one_tap(
+        (1000..1300).flat_map(|number| Endpoints::new(number, 7).establish(now_us, Micros::ZERO)),
+    ));
     shard.set_budget(shard.tracker.memory_bytes() - 45_000);
     shard.commit(now_us + 200 * MS);
     let evicted = shard.tracker.stats().evicted_dormant;
@@ -142,13 +148,14 @@ fn the_longest_silent_are_evicted_before_any_open_one_and_their_later_pieces_say
     shard.records.clear();
 
     let resume_us = now_us + IDLE_US + 600 * MS;
-    let mut packets: Vec<_> = ends.iter_mut().zip(resume_us..).map(|(ends, us)| ends.data(us)).collect();
-    packets.push(syn_at(2000, resume_us + 600));
+    let mut packets: Vec<_> =
+        ends.iter_mut().zip(0..).map(|(ends, at)| ends.data(resume_us + MICROSECOND * at)).collect();
+    packets.push(syn_at(2000, resume_us + 600 * MICROSECOND));
     shard.feed(&at_one_tap(packets));
     let records = shard.finish(START_US + 60 * SECOND);
     assert_eq!(records.len(), 601);
     for record in records {
-        let number = record.first_seen_us - resume_us;
+        let number = (record.first_seen_us - resume_us) / MICROSECOND;
         assert_eq!(reasons(&record) == [PartialReason::AfterEviction], number < evicted);
         assert_eq!(record.resumed_from_us.is_some(), (evicted..600).contains(&number));
     }
@@ -173,7 +180,9 @@ fn they_leave_room_for_new_connections() {
 fn an_evicted_attempts_late_retry_says_so_and_new_connections_do_not() {
     let mut shard = Shard::new();
     let tries = |second| {
-        (0..4000).map(move |number| syn_at(number, START_US + second * SECOND + 2 * u64::from(number)))
+        (0..4000).map(move |number| {
+            syn_at(number, START_US + second * SECOND + 2 * MICROSECOND * u64::from(number))
+        })
     };
     shard.feed(&at_one_tap(tries(0).chain(tries(1))));
     shard.commit(START_US + 3100 * MS);
@@ -186,11 +195,13 @@ fn an_evicted_attempts_late_retry_says_so_and_new_connections_do_not() {
     shard.records.clear();
 
     shard.feed(&at_one_tap(
-        tries(6).chain((5000..6000).map(|number| syn_at(number, START_US + 6 * SECOND + 1))),
+        tries(6).chain((5000..6000).map(|number| syn_at(number, START_US + 6 * SECOND + MICROSECOND))),
     ));
     let records = shard.finish(START_US + 60 * SECOND);
     let marked = |is_new: bool| {
-        let of_kind = records.iter().filter(|record| (record.first_seen_us % SECOND == 1) == is_new);
+        let of_kind = records
+            .iter()
+            .filter(|record| (record.first_seen_us.since_zero() % SECOND == MICROSECOND) == is_new);
         of_kind.filter(|record| reasons(record) == [PartialReason::AfterEviction]).count()
     };
     let resumed = records.iter().filter(|record| record.resumed_from_us.is_some()).count();
@@ -204,8 +215,10 @@ fn a_key_keeps_its_newest_and_marks_what_may_be_an_older_ones() {
     let rng = &mut StdRng::seed_from_u64(1);
     let mut ends: Vec<_> = (0..200).map(|_| Endpoints::new(1, rng.random())).collect();
     let mut shard = Shard::with_rules(DEFAULTS);
-    let starts_us = (START_US..).step_by(SECOND as usize);
-    shard.feed(&at_one_tap(ends.iter_mut().zip(starts_us).flat_map(|(ends, us)| ends.establish(us, 0))));
+    let starts_us = (0..).map(|number| START_US + SECOND * number);
+    shard.feed(&at_one_tap(
+        ends.iter_mut().zip(starts_us).flat_map(|(ends, us)| ends.establish(us, Micros::ZERO)),
+    ));
     let now_us = START_US + 300 * SECOND;
     shard.commit(now_us);
     assert_eq!(shard.tracker.stats().dormant, 32);
@@ -233,7 +246,7 @@ fn which_ones_a_full_key_keeps_depends_on_the_packets_alone() {
         for _ in 0..rng.random_range(100..300) {
             let mut ends = Endpoints::new(1, rng.random());
             let start_us = START_US + MS * rng.random_range(0..20_000);
-            packets.extend(ends.establish(start_us, 0));
+            packets.extend(ends.establish(start_us, Micros::ZERO));
             packets
                 .extend(rng.random_bool(0.3).then(|| ends.data(start_us + MS * rng.random_range(0..7_000))));
         }

@@ -7,6 +7,7 @@ use crosstap_conntrack::{Due, Output, Period, Rules, Schedule, Scratch, Tracker}
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::{Booking, LinkBooking, Record, RecordBatch};
 use crosstap_slice::{Encoder, Grid, Sharding};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use rand::prelude::*;
 
 use crate::sums::Sums;
@@ -16,7 +17,7 @@ use crate::{HASH_KEY, IDLE_US, MS, RULES};
 /// One tracker, the deltas that a cluster would still hold, and its records and bookings so far.
 pub struct Shard {
     pub tracker: Tracker,
-    pub deltas: VecDeque<(u64, Vec<u8>)>,
+    pub deltas: VecDeque<(CaptureTime, Vec<u8>)>,
     pub records: Vec<Record>,
     pub sums: Sums,
     /// How many bare connections have come as narrow rows.
@@ -70,7 +71,7 @@ impl Shard {
         self.tracker.set_budget(bytes);
     }
 
-    pub fn analyse(&mut self, step: Range<u64>, sightings: &[Sighting]) {
+    pub fn analyse(&mut self, step: Range<CaptureTime>, sightings: &[Sighting]) {
         let mut by_tap: BTreeMap<TapId, Vec<Packet>> = BTreeMap::new();
         sightings.iter().for_each(|&(tap, packet)| by_tap.entry(tap).or_default().push(packet));
         let mut encoder = Encoder::default();
@@ -96,7 +97,7 @@ impl Shard {
         }
     }
 
-    pub fn advance(&mut self, horizon_us: u64) {
+    pub fn advance(&mut self, horizon_us: CaptureTime) {
         self.tracker.advance(horizon_us, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
     }
@@ -105,7 +106,7 @@ impl Shard {
         self.tracker.export_due(due, taps, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched))
     }
 
-    pub fn commit(&mut self, horizon_us: u64) {
+    pub fn commit(&mut self, horizon_us: CaptureTime) {
         self.advance(horizon_us);
         let mut delta = Vec::new();
         self.tracker.take_delta(&mut delta);
@@ -122,7 +123,7 @@ impl Shard {
         self.tracker.set_budget(self.budget_bytes);
     }
 
-    pub fn finish(&mut self, end_us: u64) -> Vec<Record> {
+    pub fn finish(&mut self, end_us: CaptureTime) -> Vec<Record> {
         self.tracker.finish(end_us, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
         std::mem::take(&mut self.records)
     }
@@ -132,12 +133,12 @@ impl Shard {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub rules: Rules,
-    pub step_us: u64,
+    pub step_us: Micros,
     pub shards: u16,
     /// The chances, after each step, of an advance, of a commit, and of a failover after that commit.
     pub chances: [f64; 3],
     /// How long before it begins an outage is declared.
-    pub notice_us: u64,
+    pub notice_us: Micros,
     pub budget_bytes: usize,
     /// Later timeouts, each from a time between steps.
     pub changes: Vec<Period>,
@@ -148,10 +149,12 @@ impl Plan {
     pub fn random(rng: &mut StdRng) -> Plan {
         Plan {
             rules: RULES,
-            step_us: *[7 * MS, 100 * MS, 250 * MS, 333_333, IDLE_US, 7_000 * MS].choose(rng).unwrap(),
+            step_us: *[7 * MS, 100 * MS, 250 * MS, 333_333 * MICROSECOND, IDLE_US, 7_000 * MS]
+                .choose(rng)
+                .unwrap(),
             shards: rng.random_range(1..4),
             chances: [rng.random(), rng.random(), rng.random::<f64>().powi(3)],
-            notice_us: *[0, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
+            notice_us: *[Micros::ZERO, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
             budget_bytes: usize::MAX,
             changes: Vec::new(),
             seed: rng.random(),
@@ -159,7 +162,12 @@ impl Plan {
     }
 
     /// The records in the order in which they came out, shard after shard.
-    pub fn run(&self, sightings: &[Sighting], outages: &[(TapId, Range<u64>)], end_us: u64) -> Vec<Record> {
+    pub fn run(
+        &self,
+        sightings: &[Sighting],
+        outages: &[(TapId, Range<CaptureTime>)],
+        end_us: CaptureTime,
+    ) -> Vec<Record> {
         self.run_booking(sightings, outages, end_us).0
     }
 
@@ -167,8 +175,8 @@ impl Plan {
     pub fn run_booking(
         &self,
         sightings: &[Sighting],
-        outages: &[(TapId, Range<u64>)],
-        end_us: u64,
+        outages: &[(TapId, Range<CaptureTime>)],
+        end_us: CaptureTime,
     ) -> (Vec<Record>, Sums) {
         let (records, sums) = self.run_unchecked(sightings, outages, end_us);
         let of_records = Sums::of(&records);
@@ -184,8 +192,8 @@ impl Plan {
     pub fn run_unchecked(
         &self,
         sightings: &[Sighting],
-        outages: &[(TapId, Range<u64>)],
-        end_us: u64,
+        outages: &[(TapId, Range<CaptureTime>)],
+        end_us: CaptureTime,
     ) -> (Vec<Record>, Sums) {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let sharding = Sharding::new(HASH_KEY, self.shards);
@@ -201,7 +209,7 @@ impl Plan {
             let mut shard = Shard::with_rules(schedule.clone());
             shard.set_budget(self.budget_bytes);
             let mut undeclared = outages.to_vec();
-            let mut declare = |shard: &mut Shard, before_us: u64| {
+            let mut declare = |shard: &mut Shard, before_us: CaptureTime| {
                 for (tap, outage) in
                     undeclared.extract_if(.., |(_, outage)| outage.start < before_us + self.notice_us)
                 {
@@ -234,15 +242,18 @@ impl Plan {
 }
 
 /// The steps that have packets.
-pub fn steps(sightings: &[Sighting], step_us: u64) -> impl Iterator<Item = (Range<u64>, &[Sighting])> {
+pub fn steps(
+    sightings: &[Sighting],
+    step_us: Micros,
+) -> impl Iterator<Item = (Range<CaptureTime>, &[Sighting])> {
     let start_us = move |(_, packet): &Sighting| Grid::new(step_us).floor(packet.segment.time_us);
     sightings
         .chunk_by(move |a, b| start_us(a) == start_us(b))
         .map(move |step| (start_us(&step[0])..start_us(&step[0]) + step_us, step))
 }
 
-pub fn end_of(sightings: &[Sighting]) -> u64 {
-    sightings.last().map_or(0, |(_, packet)| packet.segment.time_us + 1)
+pub fn end_of(sightings: &[Sighting]) -> CaptureTime {
+    sightings.last().map_or(CaptureTime::ZERO, |(_, packet)| packet.segment.time_us + MICROSECOND)
 }
 
 pub fn sorted(mut records: Vec<Record>) -> Vec<Record> {

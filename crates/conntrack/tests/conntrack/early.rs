@@ -3,14 +3,15 @@
 use crosstap_conntrack::Due;
 use crosstap_packet::{Flags, Side};
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
+use crosstap_timing::{CaptureTime, SECOND};
 use crosstap_verify::{early_pieces_add_up, is_behind};
 use rand::prelude::*;
 
 use crate::drive::{Shard, end_of, sightings_in, steps};
 use crate::traffic::{self, Endpoints, at_one_tap};
-use crate::{DEFAULTS, IDLE_US, MS, SECOND, START_US, seeds};
+use crate::{DEFAULTS, IDLE_US, MS, START_US, random_below, seeds};
 
-fn all_before(time_us: u64) -> Due {
+fn all_before(time_us: CaptureTime) -> Due {
     Due { records_before_us: time_us, bookings_before_us: time_us }
 }
 
@@ -42,7 +43,7 @@ fn the_answer_to_an_exported_syn_makes_a_later_piece() {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     let [syn, rest @ ..] = ends.establish(START_US, 200 * MS);
     shard.feed(&at_one_tap([syn]));
-    shard.export_due(all_before(u64::MAX), &[0]);
+    shard.export_due(all_before(CaptureTime::MAX), &[0]);
     shard.feed(&at_one_tap(rest));
     // The piece outlasts the delta that first held it.
     for second in 1..3 * IDLE_US / SECOND {
@@ -70,7 +71,7 @@ fn an_early_count_is_not_left_one_way_for_want_of_the_packets_that_are_waited_fo
             let (mut shard, mut ends) = (Shard::with_rules(DEFAULTS), Endpoints::new(1, 7));
             let first_us = START_US + 5 * SECOND;
             shard.feed(&at_one_tap([ends.data(first_us)]));
-            assert!(!waits || shard.export_due(all_before(u64::MAX), &[0]));
+            assert!(!waits || shard.export_due(all_before(CaptureTime::MAX), &[0]));
             shard.feed(&at_one_tap([ends.data(first_us + SECOND)]));
             shard.fail_over();
             shard.feed(&at_one_tap([ends.send(first_us + answer_s * SECOND, Side::High, Flags::ACK, 0)]));
@@ -86,7 +87,7 @@ fn an_early_count_is_not_left_one_way_for_want_of_the_packets_that_are_waited_fo
 fn the_eviction_of_an_exported_connection_is_counted_and_marks_its_next_record() {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     shard.feed(&at_one_tap(ends.establish(START_US, MS)));
-    shard.export_due(all_before(u64::MAX), &[0]);
+    shard.export_due(all_before(CaptureTime::MAX), &[0]);
     shard.set_budget(shard.tracker.memory_bytes() - 1);
     shard.commit(START_US + 200 * MS);
     assert_eq!((shard.records.len(), shard.tracker.stats().evicted_dormant), (1, 1));
@@ -107,7 +108,7 @@ fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() 
     }
     packets.sort_by_key(|packet| packet.segment.time_us);
     shard.feed(&at_one_tap(packets[4..6].to_vec()));
-    shard.export_due(all_before(u64::MAX), &[0]);
+    shard.export_due(all_before(CaptureTime::MAX), &[0]);
     shard.feed(&at_one_tap(packets[6..].to_vec()));
     let records = shard.finish(START_US + 9 * SECOND);
     let [older, younger, rest] = &records[..] else { panic!("{records:?}") };
@@ -136,7 +137,7 @@ fn early_exports_change_no_other_record_and_no_total_and_survive_failovers() {
                 shard.advance(step.end);
             }
             if rng.random_bool(chance) {
-                let before_us = step.end + 200 * MS - rng.random_range(0..IDLE_US);
+                let before_us = step.end + 200 * MS - random_below(rng, IDLE_US);
                 waiting.export_due(all_before(before_us), &[rng.random_range(0..traffic::TAPS)]);
             }
             if rng.random_bool(0.5) {

@@ -1,10 +1,11 @@
 //! Records depend on the packets alone.
 
+use crosstap_timing::MICROSECOND;
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{Endpoints, in_order};
-use crate::{SECOND, START_US, model, seeds, traffic};
+use crate::{START_US, model, seeds, traffic};
 
 #[test]
 fn any_steps_shards_commits_and_failovers_give_the_models_records() {
@@ -34,8 +35,8 @@ fn long_runs_from_any_number_of_taps_are_merged_in_order() {
     for taps in [1, 2, 3, 4, 5, 40, 300] {
         for packets in [63, 64, 126, 127, 3000] {
             let mut ends = Endpoints::new(1, 7);
-            let sprayed =
-                (0..packets).map(|number| (rng.random_range(0..taps), ends.data(START_US + number / 3)));
+            let sprayed = (0..packets)
+                .map(|number| (rng.random_range(0..taps), ends.data(START_US + MICROSECOND * number / 3)));
             let sightings = in_order(sprayed.collect());
             let mut shard = Shard::new();
             shard.analyse(START_US..end_of(&sightings), &sightings);
@@ -50,7 +51,8 @@ fn reused_ports_and_a_key_of_many_batches_give_the_models_records() {
     for profile in
         ["nat,pps=10k,packets=60,clock-skew=20ms,duration=4s", "elephant,elephant=1G,pps=100,duration=1s"]
     {
-        let sightings = traffic::generated(&format!("{profile},taps=4,start={}", START_US / SECOND));
+        let sightings =
+            traffic::generated(&format!("{profile},taps=4,start={}", START_US.since_zero().as_secs()));
         let mut shard = Shard::new();
         shard.analyse(START_US..end_of(&sightings), &sightings);
         let records = sorted(shard.finish(end_of(&sightings)));

@@ -4,11 +4,12 @@ use std::collections::HashSet;
 
 use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_timing::{MICROSECOND, Micros, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, end_of, sightings_in, steps};
 use crate::traffic::{self, Endpoints, at_one_tap};
-use crate::{DEFAULTS, IDLE_US, MS, SECOND, START_US, model, seeds};
+use crate::{DEFAULTS, IDLE_US, MS, START_US, model, seeds};
 
 fn is_evicted(record: &Record) -> bool {
     assert_eq!(record.ending == Ending::Evicted, record.partial_reasons.contains(PartialReason::Evicted));
@@ -75,7 +76,7 @@ fn whole_records_are_right_also_with_default_timeouts_and_minutes_of_silence() {
         let sightings = traffic::generated(&format!(
             "carrier,seed={seed},taps=4,start={},duration=400s,pps=300,packets=20,data=40%,established=60,loss=8%,\
              pair-loss=10%,reorder=3%,reuse=30%,clock-skew=20ms,silent=3,silence=120s",
-            START_US / SECOND
+            START_US.since_zero().as_secs()
         ));
         let rng = &mut StdRng::seed_from_u64(seed);
         let roomy = Plan {
@@ -107,8 +108,8 @@ fn half_open_go_first_then_closed_then_the_longest_silent() {
     for number in 0..900 {
         let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * MS);
         match number / 300 {
-            0 => packets.extend(ends.establish(now_us, 0)),
-            1 => packets.extend(ends.establish(now_us, 0).into_iter().chain(ends.close(now_us))),
+            0 => packets.extend(ends.establish(now_us, Micros::ZERO)),
+            1 => packets.extend(ends.establish(now_us, Micros::ZERO).into_iter().chain(ends.close(now_us))),
             _ => packets.push(ends.syn(now_us)),
         }
     }
@@ -132,7 +133,7 @@ fn half_open_go_first_then_closed_then_the_longest_silent() {
 fn a_later_record_of_an_evicted_connection_says_so_also_after_a_failover() {
     let mut ends: Vec<_> = (0..500).map(|number| Endpoints::new(number, 7)).collect();
     let mut shard = Shard::new();
-    shard.feed(&at_one_tap(ends.iter_mut().flat_map(|ends| ends.establish(START_US, 0))));
+    shard.feed(&at_one_tap(ends.iter_mut().flat_map(|ends| ends.establish(START_US, Micros::ZERO))));
     shard.set_budget(30_000);
     shard.commit(START_US + 200 * MS);
     shard.set_budget(usize::MAX);
@@ -141,7 +142,7 @@ fn a_later_record_of_an_evicted_connection_says_so_also_after_a_failover() {
     shard.commit(START_US + IDLE_US - 100 * MS);
     shard.fail_over();
 
-    shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START_US + IDLE_US - 1))));
+    shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START_US + IDLE_US - MICROSECOND))));
     shard.fail_over();
     let later = shard.finish(START_US + 60 * SECOND);
     assert_eq!(later.len(), 500);
@@ -207,7 +208,9 @@ fn a_syn_ack_that_would_have_resumed_an_evicted_connection_says_so() {
 /// 20,000 SYNs a second for five seconds, beside 100 real connections a second.
 fn burst() -> Vec<Packet> {
     let mut packets: Vec<_> = (0..100_000)
-        .map(|number| Endpoints::new(1000 + number, number).syn(START_US + u64::from(number) * 50))
+        .map(|number| {
+            Endpoints::new(1000 + number, number).syn(START_US + u64::from(number) * 50 * MICROSECOND)
+        })
         .collect();
     for number in 0..500 {
         let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * 10 * MS);

@@ -2,11 +2,12 @@
 
 use crosstap_packet::{Flags, Packet, Segment, Side, TapId};
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_timing::{MICROSECOND, Micros, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sightings_in, sorted};
 use crate::traffic::{Endpoints, at_one_tap, key};
-use crate::{IDLE_US, MS, SECOND, START_US, seeds};
+use crate::{IDLE_US, MS, START_US, random_below, seeds};
 
 const REAL_KEYS: u32 = 300;
 
@@ -16,12 +17,12 @@ fn real_packets() -> Vec<Packet> {
     for number in 0..REAL_KEYS {
         let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * MS);
         let (begins_us, data_seconds) = match number / 100 {
-            0 => (0, &[1, 2, 3, 4, 5, 6, 7][..]),
-            1 => (0, &[5][..]),
+            0 => (Micros::ZERO, &[1, 2, 3, 4, 5, 6, 7][..]),
+            1 => (Micros::ZERO, &[5][..]),
             _ => (4 * SECOND, &[5][..]),
         };
         packets.extend(ends.establish(now_us + begins_us, 60 * MS));
-        packets.extend(data_seconds.iter().map(|second| ends.data(now_us + second * SECOND + 500 * MS)));
+        packets.extend(data_seconds.iter().map(|&second| ends.data(now_us + second * SECOND + 500 * MS)));
     }
     packets
 }
@@ -126,7 +127,7 @@ const FORGERIES: [(&str, Forge); 8] = [
         (segment.seq, segment.len) = (segment.seq.wrapping_add(random % 4_000_000), 10);
     }),
     ("data that runs away from its ACKs", |segment, _| {
-        segment.seq = segment.seq.wrapping_add((segment.time_us - START_US - 10 * MS) as u32 * 10_000);
+        segment.seq = segment.seq.wrapping_add((segment.time_us - START_US - 10 * MS).as_narrow() * 10_000);
     }),
 ];
 
@@ -137,7 +138,8 @@ fn flooded_key(forge: Forge, rng: &mut StdRng) -> Vec<(TapId, Packet)> {
     let sound = ends.data(START_US);
     for at in 0..200_000 {
         let mut packet = sound;
-        (packet.segment.time_us, packet.segment.ip_id) = (START_US + 10 * MS + 2 * at, at as u16 | 1);
+        (packet.segment.time_us, packet.segment.ip_id) =
+            (START_US + 10 * MS + 2 * MICROSECOND * at, at as u16 | 1);
         forge(&mut packet.segment, rng.random());
         sightings.push((TapId::from(at > 199_000), packet));
     }
@@ -199,7 +201,7 @@ fn a_fast_connection_is_no_flood_though_its_ports_have_been_used_often() {
     let mut ends: Vec<_> = (0..20).map(|number| Endpoints::new(1, number << 27)).collect();
     let mut packets: Vec<_> =
         (0..).zip(&mut ends).flat_map(|(at, ends)| ends.establish(START_US + at * 10 * MS, MS)).collect();
-    packets.extend((0..100_000).map(|at| ends[19].data(START_US + 200 * MS + at)));
+    packets.extend((0..100_000).map(|at| ends[19].data(START_US + 200 * MS + MICROSECOND * at)));
     let mut shard = Shard::new();
     shard.feed(&at_one_tap(packets));
     let records = shard.finish(START_US + 60 * SECOND);
@@ -212,7 +214,7 @@ fn a_key_that_is_swamped_now_and_then_gives_the_same_records_whatever_the_plan()
         let (mut rng, mut now_us) = (StdRng::seed_from_u64(seed), START_US);
         let mut ends: Vec<_> = (0..300).map(|_| Endpoints::new(1, rng.random())).collect();
         let packets = (0..1_000).map(|at| {
-            now_us += rng.random_range(0..if at % 150 == 0 { 600 * MS } else { 3 * MS }) / MS * MS;
+            now_us += random_below(&mut rng, if at % 150 == 0 { 600 * MS } else { 3 * MS }) / MS * MS;
             let flags = [Flags::ACK, Flags::ACK, Flags::SYN, Flags::SYN | Flags::ACK, Flags::RST];
             let (side, flags) =
                 (*[Side::Low, Side::High].choose(&mut rng).unwrap(), *flags.choose(&mut rng).unwrap());

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Side, TapId};
 use crosstap_record::Record;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use rand::prelude::*;
 
 use crate::drive::{Plan, end_of};
 use crate::sums::Sums;
 use crate::traffic::{Sighting, TAPS, at_one_tap, in_order, key};
-use crate::{IDLE_US, MS, START_US, WINDOW_US, seeds};
+use crate::{IDLE_US, MS, START_US, WINDOW_US, random_below, seeds};
 
 #[test]
 fn every_sighting_and_byte_of_hostile_traffic_is_in_exactly_one_record() {
@@ -19,7 +20,7 @@ fn every_sighting_and_byte_of_hostile_traffic_is_in_exactly_one_record() {
         let budget_bytes = pick(&mut rng, &[usize::MAX, usize::MAX, 14_000, 30_000]);
         let plan = Plan { budget_bytes, ..Plan::random(&mut rng) };
         let end_us = end_of(&sightings);
-        let from_us = rng.random_range(START_US..end_us);
+        let from_us = START_US + random_below(&mut rng, end_us - START_US);
         let outages = [(rng.random_range(0..TAPS), from_us..from_us + 300 * MS)];
         let (records, sums) = plan.run_unchecked(&sightings, &outages[..rng.random_range(0..2)], end_us);
         assert_eq!(sums.totals(), Sums::of(&records).totals(), "{seed} {plan:?}");
@@ -74,7 +75,7 @@ fn pick<T: Copy>(rng: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(rng).unwrap()
 }
 
-fn blank(time_us: u64, sender: Side, flags: Flags) -> Segment {
+fn blank(time_us: CaptureTime, sender: Side, flags: Flags) -> Segment {
     Segment { time_us, sender, flags, window: 1_000, ttl: 60, ..Segment::default() }
 }
 
@@ -86,14 +87,14 @@ fn hostile(rng: &mut StdRng) -> Vec<Sighting> {
     let others = [Flags::ACK, Flags::ACK, Flags::ACK, Flags::FIN | Flags::ACK, Flags::RST | Flags::ACK];
     let (handshake_share, wild_share) = (pick(rng, &[0.1, 0.5, 1.0]), pick(rng, &[0.0, 0.03, 0.3]));
     let (keys, taps): (u32, TapId) = (pick(rng, &[1, 2, 12, 100]), pick(rng, &[1, 1, 2, TAPS]));
-    let pace_us = pick(rng, &[20, 2 * MS, 100 * MS]);
+    let pace_us = pick(rng, &[20 * MICROSECOND, 2 * MS, 100 * MS]);
     let mut numbers: Vec<u32> = (0..pick(rng, &[3, 6, 90])).map(|_| rng.random()).collect();
     let (reply_share, copies) = (pick(rng, &[0.0, 0.8]), pick(rng, &[&[1][..], &[1, 1, 1, 1, 2, 3]]));
     let (mut now_us, mut sightings) = (START_US, Vec::<Sighting>::new());
     for _ in 0..pick(rng, &[20, 100, 400]) {
         now_us += match rng.random_range(0..60) {
-            0 => pick(rng, &[IDLE_US - 1, IDLE_US, IDLE_US + WINDOW_US / 2, IDLE_US + WINDOW_US]),
-            _ => rng.random_range(0..pace_us),
+            0 => pick(rng, &[IDLE_US - MICROSECOND, IDLE_US, IDLE_US + WINDOW_US / 2, IDLE_US + WINDOW_US]),
+            _ => random_below(rng, pace_us),
         };
         let flags =
             if rng.random_bool(handshake_share) { pick(rng, &handshakes) } else { pick(rng, &others) };
@@ -120,7 +121,8 @@ fn hostile(rng: &mut StdRng) -> Vec<Sighting> {
         // Data often comes in runs.
         for _ in 0..if segment.len > 0 { pick(rng, &[1, 1, 5]) } else { 1 } {
             for copy in 0..pick(rng, copies) {
-                let (delay_us, hops) = (pick(rng, &[0, 300, 40 * MS]), rng.random_range(0..=copy));
+                let (delay_us, hops) =
+                    (pick(rng, &[Micros::ZERO, 300 * MICROSECOND, 40 * MS]), rng.random_range(0..=copy));
                 let (time_us, ttl) = (now_us + u64::from(copy) * delay_us, segment.ttl.saturating_sub(hops));
                 let segment = Segment { time_us, ttl, ..segment };
                 sightings.push((rng.random_range(0..taps), Packet { key, segment }));

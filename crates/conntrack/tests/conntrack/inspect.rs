@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use crosstap_conntrack::{Cursor, Due, Inspector};
 use crosstap_packet::{Flags, FlowKey, Side};
 use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
 use rand::prelude::*;
 
 use crate::drive::{Shard, assert_same, end_of, sorted, steps};
 use crate::traffic::{self, Endpoints, at_one_tap, key};
-use crate::{IDLE_US, MS, SECOND, START_US, seeds};
+use crate::{IDLE_US, MS, START_US, seeds};
 
 #[derive(Default)]
 struct Seen {
@@ -70,11 +71,13 @@ fn a_scan_in_parts_misses_no_connection_that_is_moved_meanwhile() {
     let mut shard = Shard::new();
     let mut ends: Vec<_> = (0..6000).map(|number| Endpoints::new(number, number)).collect();
     // The even ones expire during the scan, and the others move on from table to table.
-    let time_us = |number: usize| START_US + number as u64 % 2 * (IDLE_US - 100 * MS) + number as u64 * 100;
+    let time_us = |number: usize| {
+        START_US + number as u64 % 2 * (IDLE_US - 100 * MS) + number as u64 * 100 * MICROSECOND
+    };
     let mut packets = Vec::new();
     for (number, ends) in ends.iter_mut().enumerate() {
         match number % 4 {
-            0 | 1 => packets.extend(ends.establish(time_us(number), 1)),
+            0 | 1 => packets.extend(ends.establish(time_us(number), MICROSECOND)),
             _ => packets.push(ends.syn(time_us(number))),
         }
     }
@@ -113,7 +116,10 @@ fn a_connection_that_was_exported_early_is_shown_whole_with_the_marks_of_its_rec
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     shard.tracker.declare_gap(4, START_US..START_US + MS);
     shard.feed(&at_one_tap(ends.establish(START_US, MS)));
-    assert!(shard.export_due(Due { records_before_us: START_US + 100 * MS, bookings_before_us: 0 }, &[5]));
+    assert!(shard.export_due(
+        Due { records_before_us: START_US + 100 * MS, bookings_before_us: CaptureTime::ZERO },
+        &[5]
+    ));
     assert_eq!(open(&mut shard, None), shard.records);
     shard.feed(&at_one_tap([ends.data(START_US + SECOND)]));
     let [record] = &open(&mut shard, None)[..] else { panic!("one is open") };

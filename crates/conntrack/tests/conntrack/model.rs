@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use crosstap_packet::FlowKey;
 use crosstap_record::{Ending, Record};
 use crosstap_tcp::{Pieces, Rules, Siblings};
+use crosstap_timing::CaptureTime;
 
 use crate::RULES;
 use crate::drive::sorted;
 use crate::traffic::Sighting;
 
-pub fn records(sightings: &[Sighting], end_us: u64) -> Vec<Record> {
+pub fn records(sightings: &[Sighting], end_us: CaptureTime) -> Vec<Record> {
     records_under(RULES, sightings, end_us)
 }
 
-pub fn records_under(rules: Rules, sightings: &[Sighting], end_us: u64) -> Vec<Record> {
+pub fn records_under(rules: Rules, sightings: &[Sighting], end_us: CaptureTime) -> Vec<Record> {
     let mut by_key: BTreeMap<FlowKey, Pieces> = BTreeMap::new();
     for &(tap, packet) in sightings {
         by_key.entry(packet.key).or_insert_with(|| Pieces::new(packet.key)).place(

@@ -5,14 +5,15 @@ use std::ops::Range;
 use crosstap_conntrack::Rules;
 use crosstap_packet::{Flags, Packet, Segment, Side, TapId};
 use crosstap_record::{Handshake, PartialReason, Record};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_verify::is_in_reference;
 use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap};
-use crate::{IDLE_US, MS, RULES, SECOND, START_US, WINDOW_US, model, seeds};
+use crate::{IDLE_US, MS, RULES, START_US, WINDOW_US, model, seeds};
 
-pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
+pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<CaptureTime>)> {
     (0..rng.random_range(1..5))
         .map(|_| {
             let start_us = START_US + MS * rng.random_range(0..22_000);
@@ -24,14 +25,16 @@ pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<u64>)> {
 fn taps_missing_around(
     record: &Record,
     rules: Rules,
-    outages: &[(TapId, Range<u64>)],
-    end_us: u64,
+    outages: &[(TapId, Range<CaptureTime>)],
+    end_us: CaptureTime,
 ) -> Vec<TapId> {
-    let may_be_a_piece = record.handshake == Handshake::Midstream && rules.resume_window_us > 0;
-    let picked_up_us = if may_be_a_piece { IDLE_US + rules.resume_window_us - 1 } else { 0 };
+    let may_be_a_piece = record.handshake == Handshake::Midstream && rules.resume_window_us > Micros::ZERO;
+    let picked_up_us =
+        if may_be_a_piece { IDLE_US + rules.resume_window_us - MICROSECOND } else { Micros::ZERO };
     let since_us = record.resumed_from_us.unwrap_or(record.first_seen_us - picked_up_us);
-    let overlaps = |outage: &Range<u64>| {
-        outage.end - 1 + IDLE_US > since_us && outage.start < end_us.min(record.last_seen_us + IDLE_US)
+    let overlaps = |outage: &Range<CaptureTime>| {
+        outage.end - MICROSECOND + IDLE_US > since_us
+            && outage.start < end_us.min(record.last_seen_us + IDLE_US)
     };
     (0..TAPS).filter(|&tap| outages.iter().any(|outage| outage.0 == tap && overlaps(&outage.1))).collect()
 }
@@ -44,7 +47,7 @@ fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
 /// With no pieces, nothing but a record's own time exposes it.
 #[test]
 fn most_records_whose_own_time_is_clear_are_whole_if_none_resumes() {
-    compare_with_nothing_missing(Rules { resume_window_us: 0, ..RULES });
+    compare_with_nothing_missing(Rules { resume_window_us: Micros::ZERO, ..RULES });
 }
 
 fn compare_with_nothing_missing(rules: Rules) {
@@ -90,12 +93,12 @@ fn an_outage_counts_from_one_timeout_before_the_first_packet_to_one_after_the_la
     let (first_us, last_us) = (START_US, START_US + 3 * MS);
     for (instant_us, is_partial) in [
         (first_us - IDLE_US, false),
-        (first_us - IDLE_US + 1, true),
-        (last_us + IDLE_US - 1, true),
+        (first_us - IDLE_US + MICROSECOND, true),
+        (last_us + IDLE_US - MICROSECOND, true),
         (last_us + IDLE_US, false),
     ] {
         let mut shard = Shard::new();
-        shard.tracker.declare_gap(9, instant_us..instant_us + 1);
+        shard.tracker.declare_gap(9, instant_us..instant_us + MICROSECOND);
         shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(first_us, MS)));
         let record = &shard.finish(START_US + 60 * SECOND)[0];
         assert_eq!(record.missing_taps[..] == [9], is_partial);
@@ -132,10 +135,12 @@ fn skipped_tunnels_mark_only_one_way_records_of_their_time_also_after_failovers(
     for second in 1..100 {
         let now_us = START_US + second * SECOND;
         if second < 30 {
-            shard.tracker.declare_skipped_tunnels(now_us..now_us + 1);
+            shard.tracker.declare_skipped_tunnels(now_us..now_us + MICROSECOND);
         }
-        let data = [one_way.data(now_us), two_way.data(now_us + 1)];
-        shard.feed(&at_one_tap(data.into_iter().chain((second > 60).then(|| later.data(now_us + 2)))));
+        let data = [one_way.data(now_us), two_way.data(now_us + MICROSECOND)];
+        shard.feed(&at_one_tap(
+            data.into_iter().chain((second > 60).then(|| later.data(now_us + 2 * MICROSECOND))),
+        ));
         if second % 17 == 0 {
             shard.fail_over();
         }
@@ -286,24 +291,24 @@ fn a_reset_long_after_a_gap_leaves_a_trace_for_the_resume_window() {
     let last_us = START_US + 20 * SECOND;
     // The gap, when a stray follows the reset, whether that is partial, and how many traces are left.
     for (gap_us, after_us, is_partial, traces) in [
-        (START_US + SECOND, IDLE_US + WINDOW_US - 1, true, 1),
+        (START_US + SECOND, IDLE_US + WINDOW_US - MICROSECOND, true, 1),
         (START_US + SECOND, IDLE_US + WINDOW_US, false, 1),
-        (last_us - IDLE_US + 1, IDLE_US + WINDOW_US - 1, true, 0),
-        (last_us - IDLE_US, IDLE_US + WINDOW_US - 1, true, 1),
+        (last_us - IDLE_US + MICROSECOND, IDLE_US + WINDOW_US - MICROSECOND, true, 0),
+        (last_us - IDLE_US, IDLE_US + WINDOW_US - MICROSECOND, true, 1),
         (START_US - 10 * SECOND, IDLE_US + SECOND, false, 0),
     ] {
         // A new connection on these ports is whole all the same.
         for is_syn in [false, true] {
             let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
-            shard.tracker.declare_gap(3, gap_us..gap_us + 1);
+            shard.tracker.declare_gap(3, gap_us..gap_us + MICROSECOND);
             shard.feed(&at_one_tap(ends.establish(START_US, MS)));
             (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)])));
             shard.feed(&at_one_tap([ends.send(last_us, Side::Low, Flags::RST, 0)]));
             shard.commit(last_us + IDLE_US);
-            assert_eq!(shard.tracker.stats().dormant, traces, "{gap_us}");
+            assert_eq!(shard.tracker.stats().dormant, traces, "{gap_us:?}");
             let next_us = last_us + after_us;
-            (last_us + IDLE_US + 1..next_us - 100 * MS)
-                .step_by(500_000)
+            (last_us + IDLE_US + MICROSECOND)
+                .steps_until(next_us - 100 * MS, 500 * MS)
                 .for_each(|now_us| shard.commit(now_us));
             shard.fail_over();
             let next = if is_syn { Endpoints::new(1, 1 << 30).syn(next_us) } else { ends.data(next_us) };
@@ -312,7 +317,7 @@ fn a_reset_long_after_a_gap_leaves_a_trace_for_the_resume_window() {
             assert_eq!(
                 record.missing_taps[..] == [3],
                 is_partial && !is_syn,
-                "{gap_us} {after_us}: {record:?}"
+                "{gap_us:?} {after_us:?}: {record:?}"
             );
         }
     }
@@ -324,7 +329,7 @@ fn what_follows_a_partial_connection_that_is_evicted_after_its_reset_is_partial(
     for has_gap in [true, false] {
         let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
         if has_gap {
-            shard.tracker.declare_gap(3, START_US + SECOND..START_US + SECOND + 1);
+            shard.tracker.declare_gap(3, START_US + SECOND..START_US + SECOND + MICROSECOND);
         }
         shard.feed(&at_one_tap(ends.establish(START_US, MS)));
         (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)])));
@@ -333,8 +338,10 @@ fn what_follows_a_partial_connection_that_is_evicted_after_its_reset_is_partial(
         shard.commit(last_us + 200 * MS);
         assert_eq!(shard.tracker.stats().evicted, 1);
         shard.set_budget(usize::MAX);
-        let next_us = last_us + IDLE_US + WINDOW_US - 1;
-        (last_us + 300 * MS..next_us - 100 * MS).step_by(500_000).for_each(|now_us| shard.commit(now_us));
+        let next_us = last_us + IDLE_US + WINDOW_US - MICROSECOND;
+        (last_us + 300 * MS)
+            .steps_until(next_us - 100 * MS, 500 * MS)
+            .for_each(|now_us| shard.commit(now_us));
         shard.fail_over();
         shard.feed(&at_one_tap([ends.data(next_us)]));
         let record = shard.finish(START_US + 60 * SECOND).pop().unwrap();

@@ -3,16 +3,17 @@
 use crosstap_conntrack::{Rules, Tracker};
 use crosstap_packet::{Flags, Packet, Segment};
 use crosstap_record::Direction;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::drive::Shard;
 use crate::traffic::at_one_tap;
-use crate::{DEFAULTS, MS, SECOND};
+use crate::{DEFAULTS, MS};
 
 /// Seven deltas of `full,scale=0.000002,taps=6,duration=14s`, each after its length. They have patches, vantages and
 /// baselines.
 const DELTAS: &[u8] = include_bytes!("version-3.deltas");
-const END_US: u64 = 1_767_225_614 * SECOND;
-const RULES: Rules = Rules { max_skew_us: 250 * MS, ..DEFAULTS };
+const END_US: CaptureTime = CaptureTime::from_secs(1_767_225_614);
+const RULES: Rules = Rules { max_skew_us: Micros::from_millis(250), ..DEFAULTS };
 
 fn restored() -> Shard {
     let (mut input, mut deltas) = (DELTAS, Vec::new());

@@ -3,20 +3,21 @@
 use crosstap_conntrack::Rules;
 use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{PartialReason, PartialScope, Record};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 
 use crate::dormant::reasons;
 use crate::drive::Shard;
 use crate::traffic::{Endpoints, Sighting, at_one_tap};
-use crate::{DEFAULTS, MS, SECOND, START_US};
+use crate::{DEFAULTS, MS, START_US};
 
 /// When Linux tries with `tcp_syn_retries` at 8. By default it stops at 63 s.
 const BACK_OFF_S: [u64; 9] = [0, 1, 3, 7, 15, 31, 63, 127, 247];
-const END_US: u64 = START_US + 1000 * SECOND;
+const END_US: CaptureTime = START_US.plus(Micros::from_secs(1000));
 
 fn tries(first: Packet, seconds: &[u64]) -> impl Iterator<Item = Packet> {
     seconds.iter().map(move |second| {
         let mut again = first;
-        again.segment.time_us += second * SECOND;
+        again.segment.time_us += *second * SECOND;
         again
     })
 }
@@ -34,7 +35,7 @@ fn whichever_tries_a_gap_hides_a_whole_record_is_right() {
     for (first, last) in (0..all.len()).flat_map(|last| (0..=last).map(move |first| (first, last))) {
         let [from_us, to_us] = [first, last].map(|at| all[at].1.segment.time_us);
         let mut shard = Shard::with_rules(DEFAULTS);
-        shard.tracker.declare_gap(0, from_us..to_us + 1);
+        shard.tracker.declare_gap(0, from_us..to_us + MICROSECOND);
         shard.feed(&all[..first]);
         for retry in all[last + 1..].chunks(1) {
             shard.feed(retry);
@@ -54,7 +55,7 @@ fn the_same_holds_for_a_servers_retries_with_a_short_idle_timeout() {
     let run = |hidden: usize| {
         let mut shard = Shard::with_rules(rules);
         if let Some((_, last)) = all[..hidden].last() {
-            shard.tracker.declare_gap(0, START_US..last.segment.time_us + 1);
+            shard.tracker.declare_gap(0, START_US..last.segment.time_us + MICROSECOND);
         }
         shard.feed(&all[hidden..]);
         shard.finish(END_US)
@@ -70,16 +71,16 @@ fn the_same_holds_for_a_servers_retries_with_a_short_idle_timeout() {
 #[test]
 fn what_begins_within_a_back_off_of_a_gap_is_marked_with_all_its_pieces_and_booked_as_whole() {
     use PartialReason::{AfterGap, TapGap};
-    let forgetful = Rules { resume_window_us: 0, ..DEFAULTS };
+    let forgetful = Rules { resume_window_us: Micros::ZERO, ..DEFAULTS };
     for (rules, after_us, expected) in [
-        (DEFAULTS, 18 * SECOND - 1, Some((TapGap, PartialScope::OwnTaps))),
+        (DEFAULTS, 18 * SECOND - MICROSECOND, Some((TapGap, PartialScope::OwnTaps))),
         (DEFAULTS, 18 * SECOND, Some((AfterGap, PartialScope::Origin))),
-        (DEFAULTS, 298 * SECOND - 1, Some((AfterGap, PartialScope::Origin))),
+        (DEFAULTS, 298 * SECOND - MICROSECOND, Some((AfterGap, PartialScope::Origin))),
         (DEFAULTS, 298 * SECOND, None),
         (forgetful, 18 * SECOND, None),
     ] {
         let mut shard = Shard::with_rules(rules);
-        shard.tracker.declare_gap(0, START_US - SECOND..START_US + 1);
+        shard.tracker.declare_gap(0, START_US - SECOND..START_US + MICROSECOND);
         (1..after_us / SECOND).for_each(|second| shard.commit(START_US + second * SECOND));
         let (mut ends, began_us) = (Endpoints::new(1, 7), START_US + after_us);
         shard.feed(&at_one_tap(ends.establish(began_us, MS)));
@@ -89,7 +90,7 @@ fn what_begins_within_a_back_off_of_a_gap_is_marked_with_all_its_pieces_and_book
         let records = shard.finish(END_US);
         assert_eq!(records.len(), 2);
         for record in &records {
-            assert_eq!(reasons(record), Vec::from_iter(expected.map(|(reason, _)| reason)), "{after_us}");
+            assert_eq!(reasons(record), Vec::from_iter(expected.map(|(reason, _)| reason)), "{after_us:?}");
             assert_eq!(record.partial_scope(), expected.map(|(_, scope)| scope));
         }
         let whole = shard.sums.sum("complete", |row| row.scope.is_none());
@@ -102,7 +103,7 @@ fn only_a_tap_that_is_not_named_as_missing_adds_the_mark() {
     for (earlier_tap, scope) in [(5, PartialScope::OtherTaps), (0, PartialScope::Origin)] {
         let mut shard = Shard::with_rules(DEFAULTS);
         shard.tracker.declare_gap(earlier_tap, START_US - 60 * SECOND..START_US - 50 * SECOND);
-        shard.tracker.declare_gap(5, START_US..u64::MAX);
+        shard.tracker.declare_gap(5, START_US..CaptureTime::MAX);
         shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(START_US)]));
         let record = &shard.finish(END_US)[0];
         assert_eq!((&record.missing_taps[..], record.partial_scope()), (&[5][..], Some(scope)));
@@ -142,7 +143,7 @@ fn a_repeated_syn_ack_of_an_evicted_connection_says_so() {
         shard.feed(earlier);
         shard.commit(START_US + evicted_s * SECOND);
         shard.tracker.set_budget(0);
-        shard.commit(START_US + evicted_s * SECOND + 1);
+        shard.commit(START_US + evicted_s * SECOND + MICROSECOND);
         let stats = shard.tracker.stats();
         assert_eq!([stats.evicted, stats.evicted_dormant], [!is_dormant, is_dormant].map(u64::from));
         shard.fail_over();

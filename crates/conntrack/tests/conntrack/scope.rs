@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_record::{PartialScope, Record};
+use crosstap_timing::CaptureTime;
 use rand::prelude::*;
 
 use crate::drive::{Plan, end_of};
@@ -18,7 +19,7 @@ fn it_equals_the_record_of_a_run_with_nothing_missing_or_of_one_without_the_miss
         let end_us = end_of(&all);
         let mut outages = random_outages(&mut rng);
         if rng.random() {
-            outages[0].1.end = u64::MAX;
+            outages[0].1.end = CaptureTime::MAX;
         }
         let mut sightings = all.clone();
         sightings.retain(|(tap, packet)| {

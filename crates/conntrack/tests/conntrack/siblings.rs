@@ -2,16 +2,17 @@
 
 use crosstap_packet::{Flags, Packet, Side};
 use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_timing::{CaptureTime, SECOND};
 
 use crate::drive::{Shard, sorted};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{IDLE_US, MS, SECOND, START_US};
+use crate::{IDLE_US, MS, START_US};
 
 /// An old connection lives through an outage of tap 3. Long after, `later` sends packets on its key.
 /// Returns the record of the connection that they open.
 fn beside_a_tainted_one(
     old_from_start: bool,
-    later: impl FnOnce(&mut Endpoints, &mut Endpoints, u64) -> Vec<Packet>,
+    later: impl FnOnce(&mut Endpoints, &mut Endpoints, CaptureTime) -> Vec<Packet>,
 ) -> Record {
     let (mut old, mut new) = (Endpoints::new(1, 7), Endpoints::new(1, 0x7000_0000));
     let mut packets = old.establish(START_US, MS).to_vec();

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, LinkBooking, Opening, Outcome, PartialScope, Record, Traffic};
+use crosstap_timing::MINUTE;
 
-use crate::{SECOND, START_US};
+use crate::START_US;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sums {
@@ -58,7 +59,7 @@ impl Sums {
 
     pub fn book(&mut self, booking: &Booking) {
         let row = Row {
-            minute: booking.time_us.saturating_sub(START_US) / (60 * SECOND),
+            minute: booking.time_us.saturating_since(START_US) / MINUTE,
             taps: booking.taps.map(<[TapId]>::to_vec),
             scope: booking.scope,
             server_port: booking.server.port(),

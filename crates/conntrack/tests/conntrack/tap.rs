@@ -6,11 +6,12 @@ use crosstap_conntrack::Scratch;
 use crosstap_packet::{FlowKey, Frame, Packet, Parsed, Parser, TapId};
 use crosstap_record::Record;
 use crosstap_slice::{Feed, Sharding, Slice, StepRoom, check};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
 use crate::drive::Shard;
-use crate::{HASH_KEY, MS, SECOND, seeds};
+use crate::{HASH_KEY, MS, random_below, seeds};
 
 const TAPS: TapId = 3;
 const SHARDS: u16 = 2;
@@ -25,7 +26,7 @@ fn every_sighting_and_byte_that_a_tap_parses_is_in_exactly_one_record() {
         let preset = ["demo", "nat"].choose(rng).unwrap();
         let profile = format!("{preset},seed={seed},taps={TAPS},pps=1k,loss=3%,duration=8s");
         let traffic = Traffic::new(&profile.parse().unwrap());
-        let step_us = *[7 * MS, 250 * MS, 333_333, 2 * SECOND].choose(rng).unwrap();
+        let step_us = *[7 * MS, 250 * MS, 333_333 * MICROSECOND, 2 * SECOND].choose(rng).unwrap();
         let (mut sent, mut steps) = (Totals::new(), BTreeMap::<_, Vec<(TapId, Slice)>>::new());
         for tap in 0..TAPS {
             let mut feed = Feed::new(Sharding::new(HASH_KEY, SHARDS), step_us);
@@ -80,7 +81,7 @@ fn hostile_frames(traffic: &Traffic, tap: TapId, rng: &mut StdRng) -> Vec<(Frame
                 while rng.random_bool(share) {
                     match rng.random_range(0..20) {
                         0 => data.truncate(rng.random_range(1..=data.len())),
-                        1 => frame.time_us -= rng.random_range(0..300 * MS),
+                        1 => frame.time_us -= random_below(rng, 300 * MS),
                         2 => frame.wire_len = rng.random_range(0..100_000),
                         _ => *data.choose_mut(rng).unwrap() ^= 1 << rng.random_range(0..8),
                     }
@@ -94,17 +95,19 @@ fn hostile_frames(traffic: &Traffic, tap: TapId, rng: &mut StdRng) -> Vec<(Frame
 
 fn records_of(
     number: u16,
-    steps: &BTreeMap<(u16, u64), Vec<(TapId, Slice)>>,
-    step_us: u64,
+    steps: &BTreeMap<(u16, CaptureTime), Vec<(TapId, Slice)>>,
+    step_us: Micros,
     rng: &mut StdRng,
 ) -> Vec<Record> {
-    let (mut shard, mut scratch, mut records, mut end_us) = (Shard::new(), Scratch::default(), Vec::new(), 0);
-    for (&(_, start_us), slices) in steps.range((number, 0)..(number + 1, 0)) {
+    let (mut shard, mut scratch, mut records, mut end_us) =
+        (Shard::new(), Scratch::default(), Vec::new(), CaptureTime::ZERO);
+    for (&(_, start_us), slices) in steps.range((number, CaptureTime::ZERO)..(number + 1, CaptureTime::ZERO))
+    {
         let slices = Vec::from_iter(slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])));
         end_us = start_us + step_us;
         let mut keep = |record: &Record| records.push(record.clone());
         shard.tracker.analyse(&mut scratch, start_us..end_us, &slices, &mut keep);
-        if rng.random_ratio(step_us.min(SECOND) as u32, SECOND as u32) {
+        if rng.random_ratio(step_us.min(SECOND).as_narrow(), SECOND.as_narrow()) {
             shard.commit(end_us);
             shard.fail_over();
         }

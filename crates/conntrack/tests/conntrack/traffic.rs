@@ -4,6 +4,7 @@
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side, TapId};
+use crosstap_timing::{CaptureTime, Micros};
 use rand::prelude::*;
 
 use crate::{IDLE_US, MS, START_US, WINDOW_US};
@@ -38,7 +39,7 @@ impl Endpoints {
         }
     }
 
-    pub fn send(&mut self, time_us: u64, sender: Side, flags: Flags, len: u32) -> Packet {
+    pub fn send(&mut self, time_us: CaptureTime, sender: Side, flags: Flags, len: u32) -> Packet {
         let seq = self.next_seq[sender as usize];
         let ack = if flags.any(Flags::ACK) { self.next_seq[sender.other() as usize] } else { 0 };
         self.next_seq[sender as usize] =
@@ -48,16 +49,16 @@ impl Endpoints {
         Packet { key: self.key, segment }
     }
 
-    pub fn syn(&mut self, time_us: u64) -> Packet {
+    pub fn syn(&mut self, time_us: CaptureTime) -> Packet {
         self.send(time_us, Side::Low, Flags::SYN, 0)
     }
 
-    pub fn data(&mut self, time_us: u64) -> Packet {
+    pub fn data(&mut self, time_us: CaptureTime) -> Packet {
         self.send(time_us, Side::Low, Flags::ACK, 100)
     }
 
     /// A handshake and one data segment, `spacing_us` apart.
-    pub fn establish(&mut self, time_us: u64, spacing_us: u64) -> [Packet; 4] {
+    pub fn establish(&mut self, time_us: CaptureTime, spacing_us: Micros) -> [Packet; 4] {
         [
             self.syn(time_us),
             self.send(time_us + spacing_us, Side::High, Flags::SYN | Flags::ACK, 0),
@@ -66,7 +67,7 @@ impl Endpoints {
         ]
     }
 
-    pub fn close(&mut self, time_us: u64) -> [Packet; 2] {
+    pub fn close(&mut self, time_us: CaptureTime) -> [Packet; 2] {
         [Side::Low, Side::High].map(|side| self.send(time_us, side, Flags::FIN | Flags::ACK, 0))
     }
 }

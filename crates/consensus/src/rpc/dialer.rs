@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crosstap_net::{Client, Pool, Reader, Service, Target, Tls, Writer};
-use crosstap_timing::{NEW_LINK_US, OLD_LINK_US, PROPOSAL_US};
+use crosstap_timing::{Micros, NEW_LINK_US, OLD_LINK_US, PROPOSAL_US};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -38,11 +38,11 @@ pub struct Patience {
 }
 
 impl Patience {
-    pub const REPORT: Self = Self::from_micros(OLD_LINK_US, NEW_LINK_US);
-    pub const PROPOSAL: Self = Self::from_micros(2 * OLD_LINK_US, PROPOSAL_US);
+    pub const REPORT: Self = Self::new(OLD_LINK_US, NEW_LINK_US);
+    pub const PROPOSAL: Self = Self::new(OLD_LINK_US.times(2), PROPOSAL_US);
 
-    const fn from_micros(old_link_us: u64, in_all_us: u64) -> Self {
-        Self { old_link: Duration::from_micros(old_link_us), in_all: Duration::from_micros(in_all_us) }
+    const fn new(old_link_us: Micros, in_all_us: Micros) -> Self {
+        Self { old_link: old_link_us.to_duration(), in_all: in_all_us.to_duration() }
     }
 }
 
@@ -109,7 +109,7 @@ impl Dialer {
         };
         // Every start waits this long where a host cannot call its own address. Elsewhere an incumbent is likelier.
         let links = if self.own_address.as_deref() == Some(address) { 1 } else { 2 };
-        let answer = timeout(Duration::from_micros(links * NEW_LINK_US), ask).await;
+        let answer = timeout(NEW_LINK_US.times(links).to_duration(), ask).await;
         matches!(answer, Ok(Ok((Ok(Response::Report(report)), _))) if report.tenure.is_some())
     }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crosstap_net::Background;
 use crosstap_timing::{NEW_LINK_US, ROUND_TRIP_US};
@@ -89,8 +89,8 @@ fn patience(request: &Request, option: &RPCOption) -> Patience {
     if matches!(request, Request::Snapshot(..)) {
         return Patience { in_all: limit, ..Patience::PROPOSAL };
     }
-    let old_link = limit + Duration::from_micros(ROUND_TRIP_US);
-    Patience { old_link, in_all: old_link + Duration::from_micros(2 * NEW_LINK_US) }
+    let old_link = limit + ROUND_TRIP_US.to_duration();
+    Patience { old_link, in_all: old_link + NEW_LINK_US.times(2).to_duration() }
 }
 
 fn mismatched() -> Unreachable<Types> {
@@ -176,6 +176,8 @@ impl RaftNetworkV2<Types> for Client {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     #[test]
@@ -187,8 +189,8 @@ mod tests {
         for option in [100, 60_000].map(Duration::from_millis).map(RPCOption::new) {
             assert_eq!(patience(&snapshot, &option).in_all, option.soft_ttl());
             let Patience { old_link, in_all } = patience(&ballot, &option);
-            assert_eq!(old_link - option.soft_ttl(), Duration::from_micros(ROUND_TRIP_US));
-            assert!(in_all - old_link > Duration::from_micros(NEW_LINK_US));
+            assert_eq!(old_link - option.soft_ttl(), ROUND_TRIP_US.to_duration());
+            assert!(in_all - old_link > NEW_LINK_US.to_duration());
         }
     }
 }

@@ -119,10 +119,9 @@ impl Store {
 /// The vote and the winner's first heartbeat also take a round trip. A rival that began to campaign meanwhile could not win,
 /// but could depose the winner.
 fn rest_of_election(sync: Duration) -> Duration {
-    let lease = Duration::from_micros(ELECTION_MAX_US);
-    let quiet =
-        if 2 * sync > lease { lease + Duration::from_micros(QUIET_LEADER_US) } else { Duration::ZERO };
-    2 * sync.min(LONGEST_VOTE_SYNC) + quiet + Duration::from_micros(crosstap_timing::ROUND_TRIP_US)
+    let lease = ELECTION_MAX_US.to_duration();
+    let quiet = if 2 * sync > lease { lease + QUIET_LEADER_US.to_duration() } else { Duration::ZERO };
+    2 * sync.min(LONGEST_VOTE_SYNC) + quiet + crosstap_timing::ROUND_TRIP_US.to_duration()
 }
 
 fn closed() -> io::Error {

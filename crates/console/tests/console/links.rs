@@ -10,6 +10,7 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_record::{Direction, Ending, Handshake, Path, Record};
 use crosstap_report::parse_time;
 use crosstap_testkit::{PushWhole, RecordMaker, find_program};
+use crosstap_timing::CaptureTime;
 
 use crate::browser::{link_with, render};
 use crate::server::Server;
@@ -157,7 +158,11 @@ async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shard
     record.client = "192.0.2.77:1000".parse().unwrap();
     (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(9000));
     let taps = vec!["east".to_owned(), "west".to_owned()];
-    let shards = vec![ShardAnswer { shard: ShardId(0), position_us: 1, records: vec![record] }];
+    let shards = vec![ShardAnswer {
+        shard: ShardId(0),
+        position_us: CaptureTime::from_micros(1),
+        records: vec![record],
+    }];
     let answer = Answer { taps, shards, ..Answer::default() };
     let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;

@@ -8,6 +8,7 @@ use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file};
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
 use crosstap_sink::Sink;
 use crosstap_testkit::{PushWhole, RecordMaker};
+use crosstap_timing::{MICROSECOND, MINUTE, SECOND};
 
 use crate::server::Server;
 
@@ -16,12 +17,12 @@ const PASSWORD: &str = "correct horse battery";
 #[tokio::test]
 async fn it_needs_the_password_names_no_address_and_has_what_the_rules_use() {
     let server = Server::start(Some(PASSWORD), None).await;
-    let minute_us = (crosstap_host::clock::wall_us() / 60_000_000 - 2) * 60_000_000;
+    let minute_us = crosstap_host::clock::wall_us().as_capture().floor(MINUTE) - 2 * MINUTE;
     let mut taps = RecordMaker::new(5, 140).tap_names_and_sites();
     taps[0].0 = "a\"b\\".into();
     let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
     let whole = server.records.iter().filter(|record| record.partial_scope().is_none());
-    for (record, time_us) in whole.zip([minute_us - 1, minute_us].into_iter().cycle()) {
+    for (record, time_us) in whole.zip([minute_us - MICROSECOND, minute_us].into_iter().cycle()) {
         let record = &Record { first_seen_us: time_us, last_seen_us: time_us, ..record.clone() };
         let passage =
             Passage { fate: Fate::Crossed { until_us: time_us }, packets: 1, ..Passage::between(0, 1) };
@@ -33,7 +34,7 @@ async fn it_needs_the_password_names_no_address_and_has_what_the_rules_use() {
     std::fs::remove_dir_all(server.dir.path().join("connections")).unwrap();
     server.publish("n2", exporter).await;
     let sample =
-        health_file("n2", minute_us + 90_000_000, &[TapHealth { tap: "t".into(), ..TapHealth::default() }]);
+        health_file("n2", minute_us + 90 * SECOND, &[TapHealth { tap: "t".into(), ..TapHealth::default() }]);
     let sink = Sink::open(server.dir.path().to_str().unwrap()).unwrap();
     sink.put(&sample.path, sample.bytes).await.unwrap();
 

@@ -6,6 +6,7 @@ use crosstap_connections::{Answer, ShardAnswer, Survey};
 use crosstap_protocol::ids::ShardId;
 use crosstap_record::{Ending, Record};
 use crosstap_testkit::find_program;
+use crosstap_timing::{CaptureTime, SECOND};
 use serde_json::{Value, json};
 
 use crate::browser::render;
@@ -29,7 +30,11 @@ async fn start() -> (Server, Answers) {
 }
 
 fn answer(shard: u16, records: Vec<Record>) -> Result<Answer, String> {
-    let shards = vec![ShardAnswer { shard: ShardId(shard), position_us: 1_800_000_600_000_000, records }];
+    let shards = vec![ShardAnswer {
+        shard: ShardId(shard),
+        position_us: CaptureTime::from_secs(1_800_000_600),
+        records,
+    }];
     let taps = (0..140).map(|tap| if tap == 0 { MARKUP_TAP.into() } else { format!("tap{tap}") }).collect();
     Ok(Answer { taps, shards, ..Answer::default() })
 }
@@ -42,7 +47,7 @@ async fn an_open_piece_is_joined_with_the_sinks_and_has_no_ending() {
         .iter()
         .find(|record| record.c2s.bytes > 0 && record.resumed_from_us.is_none())
         .unwrap();
-    let now_us = first.last_seen_us + 30_000_000;
+    let now_us = first.last_seen_us + 30 * SECOND;
     let later = Record {
         resumed_from_us: Some(first.first_seen_us),
         first_seen_us: now_us,

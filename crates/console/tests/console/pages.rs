@@ -6,6 +6,7 @@ use crosstap_export::{Exporter, Labels, PrefixGroups};
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path as Route, Record};
 use crosstap_report::parse_time;
 use crosstap_testkit::{PushWhole, find_program};
+use crosstap_timing::{MICROSECOND, SECOND};
 use serde_json::json;
 
 use crate::browser::{link_with, render};
@@ -186,7 +187,7 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
     };
     record.partial_reasons.insert(PartialReason::TapGap);
     exporter.push_whole(&record);
-    exporter.note_gap(1, time_us..time_us + 10_000_000);
+    exporter.note_gap(1, time_us..time_us + 10 * SECOND);
     server.publish("n2", exporter).await;
 
     let overview = render(&chromium, &server, "?range=15m").await;
@@ -207,8 +208,10 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
 
     // A tap that stays down is listed, however many gaps have begun since.
     let mut exporter = Exporter::new(labels);
-    exporter.note_gap(1, time_us..time_us + 40_000_000);
-    (1..=12).map(|n| time_us + n * 2_000_000).for_each(|from_us| exporter.note_gap(0, from_us..from_us + 1));
+    exporter.note_gap(1, time_us..time_us + 40 * SECOND);
+    (1..=12)
+        .map(|n| time_us + n * 2 * SECOND)
+        .for_each(|from_us| exporter.note_gap(0, from_us..from_us + MICROSECOND));
     server.publish("n3", exporter).await;
     let health = render(&chromium, &server, "?view=health&range=15m").await;
     assert!(health.contains(">not back by 2027-01-15 10:01:00<"), "{health}");

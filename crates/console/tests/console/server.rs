@@ -7,6 +7,7 @@ use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_sink::Sink;
 use crosstap_testkit::{PushWhole, RecordMaker};
+use crosstap_timing::MILLISECOND;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -30,7 +31,7 @@ impl Server {
         open: Option<OpenSource>,
     ) -> Server {
         let mut maker = RecordMaker::new(5, 140);
-        (maker.spacing_us, maker.unanswered) = (60_000, 0.3);
+        (maker.spacing_us, maker.unanswered) = (60 * MILLISECOND, 0.3);
         let mut taps = maker.tap_names_and_sites();
         taps[0].0 = MARKUP_TAP.to_owned();
         let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_packet::TapId;
+use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
 use super::{Merge, NO_NAME, Tables, file};
 use crate::Labels;
-use crate::layout::{MINUTE_US, minute_of};
-
-const SECOND_US: u64 = 1_000_000;
+use crate::layout::{minute_of, minute_start, minutes_until};
 
 /// One tap's absence in one minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,20 +52,19 @@ pub struct Gaps {
     /// Since the last cut, by minute and tap.
     minutes: BTreeMap<u64, BTreeMap<TapId, Absence>>,
     /// Each tap's latest gap, which comes in many pieces. With its start in every minute, a report need not read them all.
-    latest_us: BTreeMap<TapId, Range<u64>>,
+    latest_us: BTreeMap<TapId, Range<CaptureTime>>,
 }
 
 impl Gaps {
-    pub fn note(&mut self, tap: TapId, gap_us: Range<u64>) {
-        let last_minutes_us =
-            (gap_us.end.div_ceil(MINUTE_US)).saturating_sub(Absence::LAST_MINUTES) * MINUTE_US;
+    pub fn note(&mut self, tap: TapId, gap_us: Range<CaptureTime>) {
+        let last_minutes_us = minute_start(minutes_until(gap_us.end).saturating_sub(Absence::LAST_MINUTES));
         let since_us = self.join(tap, &gap_us);
         let mut from_us = gap_us.start;
         while from_us < gap_us.end {
-            let (minute, start_us) = (minute_of(from_us), from_us - from_us % MINUTE_US);
-            let to_us = gap_us.end.min(start_us.saturating_add(MINUTE_US));
-            let (first, end) = ((from_us - start_us) / SECOND_US, (to_us - start_us).div_ceil(SECOND_US));
-            let earlier_minutes = start_us.saturating_sub(since_us) / MINUTE_US;
+            let (minute, start_us) = (minute_of(from_us), from_us.floor(MINUTE));
+            let to_us = gap_us.end.min(start_us.saturating_add(MINUTE));
+            let (first, end) = ((from_us - start_us) / SECOND, (to_us - start_us).div_ceil(SECOND));
+            let earlier_minutes = start_us.saturating_since(since_us) / MINUTE;
             let absence =
                 Absence { missing_seconds: (1 << end) - (1 << first), earlier_minutes, ..Absence::default() };
             self.minutes.entry(minute).or_default().entry(tap).or_default().merge(&absence);
@@ -75,7 +73,7 @@ impl Gaps {
     }
 
     /// Returns the start of the gap that `piece_us` is a part of, as far as this worker has seen it.
-    fn join(&mut self, tap: TapId, piece_us: &Range<u64>) -> u64 {
+    fn join(&mut self, tap: TapId, piece_us: &Range<CaptureTime>) -> CaptureTime {
         let latest_us = self.latest_us.entry(tap).or_insert(piece_us.clone());
         if piece_us.end < latest_us.start {
             return piece_us.start;
@@ -102,13 +100,19 @@ impl Gaps {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_timing::MICROSECOND;
+
     use super::*;
+
+    fn at(second: u64) -> CaptureTime {
+        CaptureTime::from_secs(second)
+    }
 
     #[test]
     fn a_gap_marks_every_second_that_it_touches_in_each_minute() {
         let mut gaps = Gaps::default();
-        gaps.note(3, 58 * SECOND_US + 1..122 * SECOND_US);
-        gaps.note(3, 125 * SECOND_US..125 * SECOND_US + 1);
+        gaps.note(3, at(58) + MICROSECOND..at(122));
+        gaps.note(3, at(125)..at(125) + MICROSECOND);
         let seconds: Vec<_> =
             gaps.minutes.iter().map(|(&minute, taps)| (minute, taps[&3].missing_seconds)).collect();
         assert_eq!(seconds, [(0, 0b11 << 58), (1, (1 << 60) - 1), (2, 0b10_0011)]);
@@ -117,7 +121,7 @@ mod tests {
     #[test]
     fn a_gap_of_years_takes_an_hour_of_rows() {
         let mut gaps = Gaps::default();
-        gaps.note(0, 0..1_800_000_030 * SECOND_US);
+        gaps.note(0, at(0)..at(1_800_000_030));
         assert_eq!(gaps.minutes.len(), 62);
         assert!(gaps.minutes.iter().all(|(&minute, taps)| taps[&0].earlier_minutes == minute));
     }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_timing::{CaptureTime, MINUTE, Micros, SignedMicros};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +30,7 @@ struct FileBody<'a> {
     links: &'a [u8],
     health: &'a [u8],
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
-    clock_corrections_us: Vec<(NameId, i64)>,
+    clock_corrections_us: Vec<(NameId, SignedMicros)>,
     absences: &'a [u8],
     /// Version 2 has one more table after it, which is not read.
     servers: &'a [u8],
@@ -95,31 +96,31 @@ pub struct TapHealth {
     pub tap: String,
     pub site: String,
     /// How far the tap's watermark is behind the other taps'.
-    pub lag_us: Option<u64>,
+    pub lag_us: Option<Micros>,
     /// The cluster's running total of capture time for which it lacks some of the tap's packets.
-    pub gap_us: u64,
+    pub gap_us: Micros,
     /// What its agent takes off the timestamps of its captures.
-    pub clock_correction_us: i64,
+    pub clock_correction_us: SignedMicros,
     /// A retired tap has no sample.
     pub retired: bool,
 }
 
 impl TapHealth {
     /// How often the leader takes a sample.
-    pub const INTERVAL_US: u64 = 10_000_000;
+    pub const INTERVAL_US: Micros = Micros::from_secs(10);
     /// A sample this close before a minute stands for the totals that the minute began with.
-    pub const REACH_US: u64 = 2 * TapHealth::INTERVAL_US;
+    pub const REACH_US: Micros = TapHealth::INTERVAL_US.times(2);
 }
 
 impl HealthSample {
     /// Whether it was not taken at its time, and only says which totals its minute began with.
     pub fn is_opening(&self) -> bool {
-        self.time_us.is_multiple_of(layout::MINUTE_US) && self.lag_us.is_none()
+        self.time_us == self.time_us.floor(MINUTE) && self.lag_us.is_none()
     }
 }
 
-/// A summary file with one sample for each tap. `name` is unique to the call; `time_us` is capture time.
-pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
+/// A summary file with one sample for each tap. `name` is unique to the call.
+pub fn health_file(name: &str, time_us: CaptureTime, taps: &[TapHealth]) -> ExportFile {
     let mut summary = Summary::default();
     for health in taps {
         let &TapHealth { lag_us, gap_us, clock_correction_us, .. } = health;
@@ -129,7 +130,9 @@ pub fn health_file(name: &str, time_us: u64, taps: &[TapHealth]) -> ExportFile {
             summary.tables.absences.row((tap, NO_NAME)).retired = true;
             continue;
         }
-        summary.clock_corrections_us.extend((clock_correction_us != 0).then_some((tap, clock_correction_us)));
+        summary
+            .clock_corrections_us
+            .extend((!clock_correction_us.is_zero()).then_some((tap, clock_correction_us)));
         summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
             time_us,
             gap_us,
@@ -287,7 +290,7 @@ pub(super) fn encode(
     tables: &Tables,
     names: &Names,
     site_of: impl Fn(NameId) -> Option<NameId>,
-    clock_corrections_us: &BTreeMap<NameId, i64>,
+    clock_corrections_us: &BTreeMap<NameId, SignedMicros>,
     covers: &[&str],
 ) -> Vec<u8> {
     let mut used = UsedNames { places: vec![0; names.list.len()], ids: Vec::new() };

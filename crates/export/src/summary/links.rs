@@ -7,12 +7,11 @@ use std::net::IpAddr;
 
 use crosstap_packet::TapId;
 use crosstap_record::{Fate, LinkBooking, PartialScope, Passage};
-use crosstap_timing::{BOOKING_PERIOD_US, SECOND};
+use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
 use super::rows::least;
 use super::{Count, Mean, Merge};
-use crate::layout::MINUTE_US;
 
 /// So many receivers do not vanish together by chance.
 const SEVERAL: usize = 3;
@@ -46,7 +45,7 @@ pub struct LinkStats {
     /// By the second in which they began.
     pub stops: BTreeMap<u8, Stops>,
     /// By booking period: the directions that went on without the downstream tap.
-    pub bypassed: [u32; (MINUTE_US / BOOKING_PERIOD_US) as usize],
+    pub bypassed: [u32; (MINUTE.as_secs() / BOOKING_PERIOD_US.as_secs()) as usize],
     /// It is stored [after the row](super::file::Extended).
     #[serde(skip)]
     pub segments: Segments,
@@ -119,9 +118,12 @@ impl Merge for Stops {
 ///
 /// What became of packets stays true if others were missed, so it is always added. Counts need the connection's own
 /// taps to have been whole, unless they are a stall's.
-pub(super) fn book(booking: &LinkBooking, mut edit: impl FnMut(u64, TapId, TapId, &dyn Fn(&mut LinkStats))) {
+pub(super) fn book(
+    booking: &LinkBooking,
+    mut edit: impl FnMut(CaptureTime, TapId, TapId, &dyn Fn(&mut LinkStats)),
+) {
     let (record, last_us) = (booking.record, booking.record.last_seen_us);
-    let first_us = record.first_seen_us.max(last_us - last_us % BOOKING_PERIOD_US);
+    let first_us = record.first_seen_us.max(last_us.floor(BOOKING_PERIOD_US));
     for (passages, receiver) in booking.passages.iter().zip([record.server, record.client]) {
         for passage @ &Passage { up, down, .. } in passages {
             let counts = booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall();
@@ -162,11 +164,13 @@ impl LinkStats {
     }
 
     /// The times bound the part of a booking period in which the connection had packets.
-    fn add_fate(&mut self, fate: Fate, first_us: u64, last_us: u64) {
+    fn add_fate(&mut self, fate: Fate, first_us: CaptureTime, last_us: CaptureTime) {
         match fate {
             Fate::Crossed { until_us } => self.crossed_seconds |= seconds(first_us, until_us.min(last_us)),
             Fate::Stopped { since_us } => self.stopped_seconds |= seconds(since_us.max(first_us), last_us),
-            Fate::Bypassed => self.bypassed[(last_us % MINUTE_US / BOOKING_PERIOD_US) as usize] += 1,
+            Fate::Bypassed => {
+                self.bypassed[(last_us.since_zero() % MINUTE / BOOKING_PERIOD_US) as usize] += 1
+            }
             Fate::Unknown => {}
         }
     }
@@ -187,12 +191,12 @@ impl LinkStats {
     }
 }
 
-fn second_of(time_us: u64) -> u8 {
-    (time_us % MINUTE_US / SECOND) as u8
+fn second_of(time_us: CaptureTime) -> u8 {
+    (time_us.since_zero() % MINUTE / SECOND) as u8
 }
 
 /// The seconds from one time to another in the same minute, both included.
-fn seconds(from_us: u64, to_us: u64) -> u64 {
+fn seconds(from_us: CaptureTime, to_us: CaptureTime) -> u64 {
     if from_us <= to_us { (2 << second_of(to_us)) - (1 << second_of(from_us)) } else { 0 }
 }
 

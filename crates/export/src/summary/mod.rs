@@ -3,6 +3,8 @@
 //! Every commit adds one small file to each minute that it has bookings for. A roll-up merges a
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
+use crosstap_timing::SignedMicros;
+
 mod absence;
 mod digest;
 mod drops;
@@ -86,7 +88,7 @@ pub struct Summary {
     /// Each tap's site.
     pub sites: BTreeMap<NameId, NameId>,
     /// What was taken off the timestamps of the taps whose clocks were corrected.
-    pub clock_corrections_us: BTreeMap<NameId, i64>,
+    pub clock_corrections_us: BTreeMap<NameId, SignedMicros>,
     pub tables: Tables,
     /// The files that it should hold and does not.
     pub problems: Vec<Problem>,

@@ -7,11 +7,12 @@ use std::ops::Range;
 
 use crosstap_record::Booking;
 use crosstap_timing::spans::Spans;
+use crosstap_timing::{CaptureTime, MINUTE};
 use serde::{Deserialize, Serialize};
 
 use super::summariser::add_both_directions;
 use super::{Absence, Aggregate, Merge, Scope, Summary, TapHealth};
-use crate::layout::{MINUTE_US, minute_of};
+use crate::layout::{minute_of, minute_start};
 
 #[derive(Clone, Copy)]
 pub struct PausedShard {
@@ -33,14 +34,14 @@ pub struct Pauses {
 /// A time throughout which some shards were paused.
 #[derive(Debug, PartialEq)]
 pub struct PausedSpell {
-    pub span_us: Range<u64>,
+    pub span_us: Range<CaptureTime>,
     /// Those that were at any time in it, in order.
     pub shards: Vec<u16>,
     pub all_shards: u16,
 }
 
 impl Pauses {
-    pub fn add(&mut self, PausedShard { shard, of }: PausedShard, span_us: Range<u64>) {
+    pub fn add(&mut self, PausedShard { shard, of }: PausedShard, span_us: Range<CaptureTime>) {
         self.all_shards = self.all_shards.max(of);
         self.spans_us.entry(shard).or_default().insert(span_us);
     }
@@ -50,21 +51,21 @@ impl Pauses {
     }
 
     /// The spells that reach into `window_us`, in order.
-    pub fn spells(&self, window_us: Range<u64>) -> Vec<PausedSpell> {
+    pub fn spells(&self, window_us: Range<CaptureTime>) -> Vec<PausedSpell> {
         let mut any = Spans::default();
         self.spans_us().for_each(|span_us| any.insert(span_us));
-        let spell = |span_us: Range<u64>| {
+        let spell = |span_us: Range<CaptureTime>| {
             let asked_us = span_us.start.max(window_us.start)..span_us.end.min(window_us.end);
             let paused =
                 self.spans_us.iter().filter(|(_, own)| own.within(asked_us.clone()).next().is_some());
             let shards = Vec::from_iter(paused.map(|(&shard, _)| shard));
             (!shards.is_empty()).then_some(PausedSpell { span_us, shards, all_shards: self.all_shards })
         };
-        any.within(0..u64::MAX).filter_map(spell).collect()
+        any.iter().filter_map(spell).collect()
     }
 
-    fn spans_us(&self) -> impl Iterator<Item = Range<u64>> {
-        self.spans_us.values().flat_map(|spans| spans.within(0..u64::MAX))
+    fn spans_us(&self) -> impl Iterator<Item = Range<CaptureTime>> {
+        self.spans_us.values().flat_map(|spans| spans.iter())
     }
 }
 
@@ -72,7 +73,7 @@ impl Merge for Pauses {
     fn merge(&mut self, other: &Pauses) {
         for (&shard, spans) in &other.spans_us {
             let shard = PausedShard { shard, of: other.all_shards };
-            spans.within(0..u64::MAX).for_each(|span_us| self.add(shard, span_us));
+            spans.iter().for_each(|span_us| self.add(shard, span_us));
         }
         self.cut.merge(&other.cut);
         self.unseen += other.unseen;
@@ -99,9 +100,10 @@ impl Sample {
         let sampled_us = samples.map(|sample| sample.time_us).filter(|&us| us > paused_until_us).max();
         let written_until_us =
             sampled_us.map_or(paused_until_us, |us| us.saturating_add(TapHealth::INTERVAL_US));
-        let written_us = written_until_us.saturating_sub(minute * MINUTE_US).min(MINUTE_US);
-        let paused_us: f64 = pauses.spans_us().map(|span_us| (span_us.end - span_us.start) as f64).sum();
-        let running_us = (f64::from(pauses.all_shards) * written_us as f64 - paused_us).max(1.0);
+        let written_us = written_until_us.saturating_since(minute_start(minute)).min(MINUTE);
+        let paused_us: f64 =
+            pauses.spans_us().map(|span_us| (span_us.end - span_us.start).as_micros() as f64).sum();
+        let running_us = (f64::from(pauses.all_shards) * written_us.as_micros() as f64 - paused_us).max(1.0);
         // A minute that has no bookings yet still has a share.
         let seen = seen.max(1.0);
         Sample { seen, unseen: cut + (seen + cut) * paused_us / running_us }
@@ -138,11 +140,11 @@ fn packets(summary: &Summary) -> f64 {
 pub struct PausedMinutes(BTreeMap<u64, Pauses>);
 
 impl PausedMinutes {
-    pub fn note(&mut self, shard: PausedShard, span_us: Range<u64>) {
+    pub fn note(&mut self, shard: PausedShard, span_us: Range<CaptureTime>) {
         // Only time without any packet passes so fast that this leaves some out.
-        let mut from_us = span_us.start.max(span_us.end.saturating_sub(Absence::LAST_MINUTES * MINUTE_US));
+        let mut from_us = span_us.start.max(span_us.end.saturating_sub(Absence::LAST_MINUTES * MINUTE));
         while from_us < span_us.end {
-            let to_us = span_us.end.min((minute_of(from_us) + 1) * MINUTE_US);
+            let to_us = span_us.end.min(minute_start(minute_of(from_us) + 1));
             self.0.entry(minute_of(from_us)).or_default().add(shard, from_us..to_us);
             from_us = to_us;
         }

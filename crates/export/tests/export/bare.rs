@@ -11,6 +11,7 @@ use crosstap_record::{
     Bare, BareShape, BareSide, Ending, Handshake, Output, PartialReason, PartialReasons, PartialScope, Path,
     Record, RecordBatch,
 };
+use crosstap_timing::CaptureTime;
 use rand::prelude::*;
 
 const TAPS: u16 = 9;
@@ -63,7 +64,7 @@ fn bare(rng: &mut StdRng, servers: u32) -> Bare {
         key,
         client,
         isns: [(); 2].map(|()| if rarely(rng, 1) == 1 { u32::MAX } else { rng.random() }),
-        first_seen_us: 1_800_000_030_000_000 + rng.random_range(0..40_000_000),
+        first_seen_us: CaptureTime::from_micros(1_800_000_030_000_000 + rng.random_range(0..40_000_000)),
         span_us: rng.random_range(0..100_000),
         server_rtt_us: rng.random_range(-1000..100_000),
         rtt_taps: [taps[0][0], taps[1][0]],
@@ -142,7 +143,8 @@ fn batches_give_the_same_records_and_sums_as_rows() {
 #[test]
 fn among_many_servers_the_busiest_are_exact_and_the_others_within_their_error() {
     let rng = &mut StdRng::seed_from_u64(2);
-    let rows = (0..60_000).map(|_| Bare { first_seen_us: 1_800_000_000_000_000, ..bare(rng, 1 << 24) });
+    let rows = (0..60_000)
+        .map(|_| Bare { first_seen_us: CaptureTime::from_secs(1_800_000_000), ..bare(rng, 1 << 24) });
     let (rows, mut truth) = (Vec::from_iter(rows), BTreeMap::<IpAddr, [u64; 3]>::new());
     for row in rows.iter().filter(|row| !row.shape.is_booked) {
         let [connections, failed, packets] = truth.entry(row.server().0).or_default();

@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
+use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 use rayon::prelude::*;
 
 use self::network::Network;
@@ -41,12 +42,12 @@ const MAX_SIGHTINGS: usize = 1 << 13;
 /// No sample thins out so few frames, each of which has up to five sightings.
 const FIRST_FRAMES: u64 = MIN_SIGHTINGS as u64 / 5;
 /// A step this long can part a connection's sightings by more than the idle timeout.
-const LONG_STEP_US: u64 = 10_000_000;
+const LONG_STEP_US: Micros = Micros::from_secs(10);
 
 /// Sets the offset of each tap that needs one, and returns what `reader` made of each.
 pub fn align<R: EarlyReader>(
     taps: &mut [CapturedTap],
-    tolerance_us: i64,
+    tolerance_us: SignedMicros,
     memory_bytes: u64,
     reader: &R,
 ) -> Vec<Early<R::Output>> {
@@ -70,7 +71,8 @@ pub fn align<R: EarlyReader>(
         network = network.tied_by(far_ties::find(&starts_us, wholes, tolerance_us));
     }
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
-    let starts_us: Vec<_> = samples.iter().map(|sample| sample.first_us.unwrap_or(0)).collect();
+    let starts_us: Vec<_> =
+        samples.iter().map(|sample| sample.first_us.unwrap_or(CaptureTime::ZERO)).collect();
     let offsets = network.offsets(&starts_us);
     for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(&offsets) {
         tap.first_stamp_us = sample.first_us;
@@ -79,8 +81,8 @@ pub fn align<R: EarlyReader>(
         tracing::warn!(
             "the clock of tap {} is {:.6} s {} that of tap {}, give or take {}; its times are corrected",
             tap.name,
-            offset.ahead_us.abs() as f64 / 1e6,
-            if offset.ahead_us > 0 { "ahead of" } else { "behind" },
+            offset.ahead_us.abs().as_secs_f64(),
+            if offset.ahead_us > SignedMicros::ZERO { "ahead of" } else { "behind" },
             names[offset.reference],
             seconds(offset.error_us.unsigned_abs()),
         );
@@ -96,8 +98,9 @@ pub fn align<R: EarlyReader>(
     let mut conflicts = BTreeSet::from_iter(network.conflicts());
     if has_long_silence {
         // A thinned sample may have kept nothing of the few frames before a step.
-        let first =
-            |tap: &CapturedTap| Sample::take(0, &tap.files, &tap.interfaces, FIRST_FRAMES, MIN_SIGHTINGS);
+        let first = |tap: &CapturedTap| {
+            Sample::take(CaptureTime::ZERO, &tap.files, &tap.interfaces, FIRST_FRAMES, MIN_SIGHTINGS)
+        };
         conflicts.extend(long_steps(&taps.par_iter().map(first).collect::<Vec<_>>()));
         conflicts.extend(long_steps(&samples));
         if let Some(wholes) = &mut wholes {
@@ -111,14 +114,16 @@ pub fn align<R: EarlyReader>(
             names[a],
             names[b]
         );
-        [a, b].into_iter().for_each(|at| taps[at].gaps.push(0..u64::MAX));
+        [a, b].into_iter().for_each(|at| taps[at].gaps.push(CaptureTime::ZERO..CaptureTime::MAX));
     }
     early
 }
 
 fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {
     let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
-    taps.par_iter().map(|tap| Sample::take(0, &tap.files, &tap.interfaces, u64::MAX, max_sightings)).collect()
+    taps.par_iter()
+        .map(|tap| Sample::take(CaptureTime::ZERO, &tap.files, &tap.interfaces, u64::MAX, max_sightings))
+        .collect()
 }
 
 /// The pairs of taps whose delays differ by a long step, which one of their silences could hide. No connection can
@@ -126,17 +131,18 @@ fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {
 fn long_steps(samples: &[Sample]) -> Vec<(usize, usize)> {
     let mut extremes_us = BTreeMap::new();
     for_each_match(samples, |(from, first), (to, second)| {
-        let delay_us = second.time_us as i64 - first.time_us as i64;
-        let (least_us, most_us) = extremes_us.entry((from, to)).or_insert((i64::MAX, i64::MIN));
+        let delay_us = second.time_us.signed_since(first.time_us);
+        let (least_us, most_us) = extremes_us.entry((from, to)).or_insert((delay_us, None));
         *least_us = delay_us.min(*least_us);
         if second.is_prompt {
-            *most_us = delay_us.max(*most_us);
+            *most_us = Some(delay_us).max(*most_us);
         }
     });
     extremes_us.retain(|&(from, to), (least_us, most_us)| {
         let silence_us = samples[from].longest_silence_us.max(samples[to].longest_silence_us);
-        u64::try_from(most_us.saturating_sub(*least_us))
-            .is_ok_and(|step_us| (LONG_STEP_US..silence_us + silence_us / 10).contains(&step_us))
+        most_us
+            .map(|most_us| most_us.abs_diff(*least_us))
+            .is_some_and(|step_us| (LONG_STEP_US..silence_us + silence_us / 10).contains(&step_us))
     });
     extremes_us.into_keys().map(|(from, to)| (from.min(to), from.max(to))).collect()
 }
@@ -150,14 +156,15 @@ fn compare_until_tied(
     taps: &[CapturedTap],
     samples: &mut [Sample],
     max_sightings: usize,
-    tolerance_us: i64,
+    tolerance_us: SignedMicros,
 ) -> Network {
     let starts_us = || taps.iter().filter_map(CapturedTap::first_us);
-    let in_doubt = starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance_us as u64);
+    let in_doubt =
+        starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance_us.unsigned_abs());
     let bytes_per_frame = if in_doubt { BYTES_PER_FRAME_IN_DOUBT } else { BYTES_PER_FRAME };
     let limit = |tap: &CapturedTap| ALWAYS_FRAMES.max(tap.plain_bytes() / bytes_per_frame);
     let take = |tap: &CapturedTap, frames: u64| {
-        Sample::take(0, &tap.files, &tap.interfaces, frames.min(limit(tap)), max_sightings)
+        Sample::take(CaptureTime::ZERO, &tap.files, &tap.interfaces, frames.min(limit(tap)), max_sightings)
     };
     let mut frames = SAMPLE_FRAMES;
     loop {
@@ -178,10 +185,15 @@ fn compare_until_tied(
 ///
 /// What is resent in a later file also seems to come after its answer. So the proof must hold without the packets
 /// that could be such, or else make the files cover much the same time.
-pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: i64) -> bool {
+pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: SignedMicros) -> bool {
     let mut samples = [a, b].map(|file| {
-        let mut sample =
-            Sample::take(0, std::slice::from_ref(file), &Interfaces::All, HEAD_FRAMES, MAX_SIGHTINGS);
+        let mut sample = Sample::take(
+            CaptureTime::ZERO,
+            std::slice::from_ref(file),
+            &Interfaces::All,
+            HEAD_FRAMES,
+            MAX_SIGHTINGS,
+        );
         // What is shifted after a step back must not reach into the next file's time.
         sample
             .sightings
@@ -194,12 +206,14 @@ pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: i64) 
         _ => None,
     };
     let Some(ahead_us) = proved_us(&samples) else { return false };
-    let [a_us, b_us] = [(&samples[0].flows, 0), (&samples[1].flows, ahead_us)].map(|(flows, ahead_us)| {
-        [flows.first_us(), flows.last_us()].map(|us| us.unwrap_or(0) as i64 - ahead_us)
-    });
+    let [a_us, b_us] =
+        [(&samples[0].flows, SignedMicros::ZERO), (&samples[1].flows, ahead_us)].map(|(flows, ahead_us)| {
+            [flows.first_us(), flows.last_us()]
+                .map(|us| us.unwrap_or_default().since_zero().signed() - ahead_us)
+        });
     let shared_us = a_us[1].min(b_us[1]) - a_us[0].max(b_us[0]);
     samples.iter_mut().for_each(|sample| drop_what_resending_explains(&mut sample.sightings));
-    2 * shared_us >= (a_us[1] - a_us[0]).max(b_us[1] - b_us[0]) || proved_us(&samples).is_some()
+    shared_us * 2 >= (a_us[1] - a_us[0]).max(b_us[1] - b_us[0]) || proved_us(&samples).is_some()
 }
 
 fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
@@ -213,11 +227,11 @@ fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
 }
 
 /// For each pair of taps that share traffic, the lower number first.
-fn compare(samples: &[Sample], tolerance_us: i64) -> BTreeMap<(usize, usize), Comparison> {
+fn compare(samples: &[Sample], tolerance_us: SignedMicros) -> BTreeMap<(usize, usize), Comparison> {
     let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
     for_each_match(samples, |(from, first), (to, second)| {
         let delays = &mut pairs.entry((from.min(to), from.max(to))).or_default()[usize::from(from > to)];
-        delays.all_us.push(second.time_us as i64 - first.time_us as i64);
+        delays.all_us.push(second.time_us.signed_since(first.time_us));
         delays.prompt += usize::from(second.is_prompt);
     });
     let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance_us)?)));

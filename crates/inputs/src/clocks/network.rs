@@ -3,35 +3,41 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
+use crosstap_timing::{CaptureTime, SignedMicros};
+
 use super::pair::Comparison;
 
 /// The start of 2000. A clock that shows an earlier time was never set.
-const PLAUSIBLE_US: u64 = 946_684_800_000_000;
+const PLAUSIBLE_US: CaptureTime = CaptureTime::from_secs(946_684_800);
 
 pub struct Network {
     comparisons: BTreeMap<(usize, usize), Comparison>,
     /// By tap.
     clocks: Vec<Clock>,
-    tolerance_us: i64,
+    tolerance_us: SignedMicros,
 }
 
 /// A clock, measured against the first of those that it is tied to, along the most exact path.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Clock {
-    error_us: i64,
-    ahead_us: i64,
+    error_us: SignedMicros,
+    ahead_us: SignedMicros,
     root: usize,
 }
 
 pub struct Offset {
-    pub ahead_us: i64,
-    pub error_us: i64,
+    pub ahead_us: SignedMicros,
+    pub error_us: SignedMicros,
     /// The tap whose clock is taken to be right.
     pub reference: usize,
 }
 
 impl Network {
-    pub fn new(taps: usize, comparisons: BTreeMap<(usize, usize), Comparison>, tolerance_us: i64) -> Network {
+    pub fn new(
+        taps: usize,
+        comparisons: BTreeMap<(usize, usize), Comparison>,
+        tolerance_us: SignedMicros,
+    ) -> Network {
         let mut neighbours = vec![Vec::new(); taps];
         for (&(a, b), comparison) in &comparisons {
             if let Comparison::Close { ahead_us, error_us } | Comparison::Offset { ahead_us, error_us, .. } =
@@ -43,7 +49,10 @@ impl Network {
         }
         let mut clocks = vec![None; taps];
         for root in 0..taps {
-            let mut reached = BinaryHeap::from([Reverse((Clock { error_us: 0, ahead_us: 0, root }, root))]);
+            let mut reached = BinaryHeap::from([Reverse((
+                Clock { error_us: SignedMicros::ZERO, ahead_us: SignedMicros::ZERO, root },
+                root,
+            ))]);
             while let Some(Reverse((clock, tap))) = reached.pop() {
                 if clocks[tap].is_none() {
                     clocks[tap] = Some(clock);
@@ -84,7 +93,7 @@ impl Network {
 
     /// For each tap, the correction that it needs, if any. Among taps that are tied together, the clock
     /// that most others are close to is taken to be right, and then the first.
-    pub fn offsets(&self, starts_us: &[u64]) -> Vec<Option<Offset>> {
+    pub fn offsets(&self, starts_us: &[CaptureTime]) -> Vec<Option<Offset>> {
         let clocks = &self.clocks;
         let is_near =
             |a: &Clock, b: &Clock| a.root == b.root && (a.ahead_us - b.ahead_us).abs() <= self.near_us();
@@ -110,7 +119,7 @@ impl Network {
     }
 
     /// Clocks this close to the right one are left alone. No two of them are further apart than is tolerated.
-    fn near_us(&self) -> i64 {
+    fn near_us(&self) -> SignedMicros {
         self.tolerance_us / 2
     }
 

@@ -1,6 +1,7 @@
 //! The senders' own clocks, as TCP timestamps show them. They vouch for a silence without any file being read again.
 
 use crosstap_packet::{Flow, Frame, Marks, Parsed, Parser};
+use crosstap_timing::{CaptureTime, SignedMicros};
 use foldhash::HashMap;
 
 /// It starts over when it knows this many directions.
@@ -10,13 +11,13 @@ const MAX_DIRECTIONS: usize = 256;
 pub struct Senders {
     parser: Parser,
     /// Each direction's last time, and its timestamp then.
-    seen: HashMap<Flow, (u64, u32)>,
+    seen: HashMap<Flow, (CaptureTime, u32)>,
 }
 
 impl Senders {
     /// Notes a frame that came at `time_us`. Returns by how much the tap's clock has outrun the sender's since the
     /// last one that was noted of its direction, if that counts milliseconds, as nearly all do.
-    pub fn lead_us(&mut self, frame: &Frame, time_us: u64) -> Option<i64> {
+    pub fn lead_us(&mut self, frame: &Frame, time_us: CaptureTime) -> Option<SignedMicros> {
         let mut packet = Parsed::default();
         self.parser.walk_into(frame, &mut packet).ok()?;
         let ts_val = packet.brief().marks().any(Marks::TIMESTAMPS).then_some(packet.brief().ts_val)?;
@@ -25,7 +26,7 @@ impl Senders {
             self.seen.clear();
         }
         before.map(|(then_us, then)| {
-            time_us as i64 - then_us as i64 - 1000 * i64::from(ts_val.wrapping_sub(then))
+            time_us.signed_since(then_us) - SignedMicros::from_millis(ts_val.wrapping_sub(then).into())
         })
     }
 }

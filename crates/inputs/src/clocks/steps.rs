@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use crosstap_capture::{Interfaces, PAUSE_US, STEADY_US};
 use crosstap_packet::Frame;
+use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use super::pair::Comparison;
 use super::senders::Senders;
@@ -24,11 +25,11 @@ const PAUSES_PER_STEP: u64 = 64;
 pub struct StepFinder {
     own: Captures,
     peers: Vec<Captures>,
-    tolerance_us: i64,
+    tolerance_us: SignedMicros,
     /// Shorter silences are usual on this link.
-    shortest_step_us: u64,
+    shortest_step_us: Micros,
     /// When the last pause ended.
-    resumed_us: u64,
+    resumed_us: CaptureTime,
     senders: Senders,
     failed_searches: u32,
     /// The real reading will tell of the steps.
@@ -40,7 +41,7 @@ struct Captures {
     name: String,
     files: Vec<Arc<Input>>,
     interfaces: Interfaces,
-    offset_us: i64,
+    offset_us: SignedMicros,
 }
 
 impl Captures {
@@ -53,16 +54,16 @@ impl Captures {
         }
     }
 
-    fn sample_from(&self, stamp_us: u64) -> Sample {
+    fn sample_from(&self, stamp_us: CaptureTime) -> Sample {
         Sample::take(stamp_us, &self.files, &self.interfaces, ALWAYS_FRAMES, MAX_SIGHTINGS)
     }
 }
 
 /// The steps that reading a tap will correct.
 pub struct Steps {
-    first_offset_us: i64,
+    first_offset_us: SignedMicros,
     /// From which timestamp on, and how far its clock is ahead then.
-    steps: Vec<(u64, i64)>,
+    steps: Vec<(CaptureTime, SignedMicros)>,
 }
 
 impl Steps {
@@ -72,17 +73,18 @@ impl Steps {
     }
 
     /// Takes them out of a timestamp. One within a step's silence is no later than the frame after it.
-    pub fn undo(&self, stamp_us: u64) -> u64 {
-        let undo =
-            |stamp_us: u64, offset_us| stamp_us.saturating_add_signed(self.first_offset_us - offset_us);
+    pub fn undo(&self, stamp_us: CaptureTime) -> CaptureTime {
+        let undo = |stamp_us: CaptureTime, offset_us| {
+            stamp_us.saturating_add_signed(self.first_offset_us - offset_us)
+        };
         let (before, after) = self.steps.split_at(self.steps.partition_point(|step| step.0 <= stamp_us));
         let undone_us = before.last().map_or(stamp_us, |&(_, offset_us)| undo(stamp_us, offset_us));
         after.first().map_or(undone_us, |&(from_us, offset_us)| undone_us.min(undo(from_us, offset_us)))
     }
 
     /// Likewise, for a time that has only the tap's first correction. An open end stays open.
-    pub fn undo_corrected(&self, time_us: u64) -> u64 {
-        if [0, u64::MAX].contains(&time_us) {
+    pub fn undo_corrected(&self, time_us: CaptureTime) -> CaptureTime {
+        if [CaptureTime::ZERO, CaptureTime::MAX].contains(&time_us) {
             return time_us;
         }
         self.undo(time_us.saturating_add_signed(self.first_offset_us))
@@ -99,7 +101,7 @@ impl CapturedTap {
     }
 }
 
-fn foresee(tap: &CapturedTap) -> Vec<(u64, i64)> {
+fn foresee(tap: &CapturedTap) -> Vec<(CaptureTime, SignedMicros)> {
     let Some(finder) = &tap.step_finder else { return Vec::new() };
     let (own, peers) = (finder.own.clone(), finder.peers.clone());
     let finder = StepFinder { own, peers, senders: Senders::default(), is_quiet: true, ..*finder };
@@ -118,7 +120,7 @@ fn foresee(tap: &CapturedTap) -> Vec<(u64, i64)> {
 }
 
 /// False if the first reading has shown that no two frames of `tap` are more than `silence_us` apart.
-fn may_fall_silent(tap: &CapturedTap, silence_us: u64) -> bool {
+fn may_fall_silent(tap: &CapturedTap, silence_us: Micros) -> bool {
     let is_steady = |file: &Arc<Input>| {
         file.contents.order.is_perfect() && file.contents.order.longest_silence_us <= silence_us
     };
@@ -126,7 +128,7 @@ fn may_fall_silent(tap: &CapturedTap, silence_us: u64) -> bool {
         later
             .head
             .first_us
-            .is_some_and(|first_us| first_us.wrapping_sub(earlier.contents.order.last_us) <= silence_us)
+            .is_some_and(|first_us| first_us.wrapping_since(earlier.contents.order.last_us) <= silence_us)
     };
     !(tap.interfaces == Interfaces::All
         && tap.files.iter().all(is_steady)
@@ -139,20 +141,20 @@ impl StepFinder {
         tap: &CapturedTap,
         sample: &Sample,
         peers: impl Iterator<Item = &'a CapturedTap>,
-        tolerance_us: i64,
+        tolerance_us: SignedMicros,
     ) -> Option<StepFinder> {
         let peers: Vec<_> = peers.map(Captures::of).take(MAX_PEERS).collect();
-        if peers.is_empty() || sample.is_whole || !may_fall_silent(tap, tolerance_us as u64) {
+        if peers.is_empty() || sample.is_whole || !may_fall_silent(tap, tolerance_us.unsigned_abs()) {
             return None;
         }
-        let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us as u64);
+        let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us.unsigned_abs());
         let senders = Senders::default();
         Some(StepFinder {
             own: Captures::of(tap),
             peers,
             tolerance_us,
             shortest_step_us,
-            resumed_us: 0,
+            resumed_us: CaptureTime::ZERO,
             senders,
             failed_searches: 0,
             is_quiet: false,
@@ -160,18 +162,23 @@ impl StepFinder {
     }
 
     /// It must be shown every frame that follows a longer silence.
-    pub fn pause_us(&self) -> u64 {
+    pub fn pause_us(&self) -> Micros {
         (self.shortest_step_us / PAUSES_PER_STEP).min(PAUSE_US)
     }
 
     /// The clock's new offset, if it stepped between the frame at `last_us` and this one, which is as it was stamped.
     /// Until then it was `offset_us`.
-    pub fn find(&mut self, last_us: u64, frame: &Frame, offset_us: i64) -> Option<i64> {
+    pub fn find(
+        &mut self,
+        last_us: CaptureTime,
+        frame: &Frame,
+        offset_us: SignedMicros,
+    ) -> Option<SignedMicros> {
         let time_us = frame.time_us.saturating_add_signed(-offset_us);
-        let (silence_us, lead_us) = (time_us.saturating_sub(last_us), self.senders.lead_us(frame, time_us));
+        let (silence_us, lead_us) = (time_us.saturating_since(last_us), self.senders.lead_us(frame, time_us));
         // An old idle spell says nothing about steady traffic. Half of the searches are kept for longer silences.
         let is_sudden = last_us >= self.resumed_us + STEADY_US
-            && silence_us > self.tolerance_us as u64
+            && silence_us > self.tolerance_us.unsigned_abs()
             && self.failed_searches < MAX_SEARCHES / 2;
         if silence_us > PAUSE_US {
             self.resumed_us = time_us;
@@ -189,11 +196,16 @@ impl StepFinder {
         found
     }
 
-    fn search(&mut self, last_us: u64, stamp_us: u64, offset_us: i64) -> Option<i64> {
+    fn search(
+        &mut self,
+        last_us: CaptureTime,
+        stamp_us: CaptureTime,
+        offset_us: SignedMicros,
+    ) -> Option<SignedMicros> {
         if self.failed_searches == MAX_SEARCHES {
             return None;
         }
-        let silence_us = stamp_us as i64 - offset_us - last_us as i64;
+        let silence_us = stamp_us.signed_since(last_us) - offset_us;
         let mut samples = vec![self.own.sample_from(stamp_us)];
         for peer in &self.peers {
             samples.truncate(1);
@@ -207,7 +219,7 @@ impl StepFinder {
             if step_us <= self.tolerance_us + error_us || step_us > silence_us + self.tolerance_us {
                 break;
             }
-            let (name, step) = (&self.own.name, seconds(step_us as u64));
+            let (name, step) = (&self.own.name, seconds(step_us.unsigned_abs()));
             if !self.is_quiet {
                 tracing::warn!(
                     "the clock of tap {name} stepped forward by {step}; its later times are corrected"

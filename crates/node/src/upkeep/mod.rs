@@ -14,6 +14,7 @@ use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_host::memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_sink::{Digester, Retention, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
+use crosstap_timing::{CaptureTime, SignedMicros};
 use drops::UnwrittenDrops;
 use rota::Rota;
 use samples::Sample;
@@ -22,7 +23,7 @@ use crate::handle::Handle;
 use crate::replica::Replica;
 use crate::sink::NodeSink;
 
-const UPKEEP_INTERVAL: Duration = Duration::from_micros(TapHealth::INTERVAL_US);
+const UPKEEP_INTERVAL: Duration = TapHealth::INTERVAL_US.to_duration();
 /// Handshakes that are retried, and stalls that end, seldom add to a minute that is older than this.
 const SETTLING_MINUTES: u64 = 15;
 
@@ -54,7 +55,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
     let sink = &shared.files();
     // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
     let (mut is_beginning, mut recorded) =
-        (node.status().await.is_some_and(|status| status.committed_us == 0), None);
+        (node.status().await.is_some_and(|status| status.committed_us == CaptureTime::ZERO), None);
     let (mut recording, mut rolling_up) =
         (RepeatedTask::new("record the taps' health"), RepeatedTask::new("roll up summaries"));
     let (mut drops, mut counting) = (UnwrittenDrops::default(), RepeatedTask::new("record the taps' drops"));
@@ -62,7 +63,8 @@ async fn keep_up(shared: NodeSink, node: Handle) {
         (Digester::default(), RepeatedTask::new("write digests of summaries"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
-        let Some(status) = node.status().await.filter(|status| status.committed_us > 0) else {
+        let Some(status) = node.status().await.filter(|status| status.committed_us > CaptureTime::ZERO)
+        else {
             continue;
         };
         if !status.is_leaders_view() {
@@ -145,8 +147,8 @@ async fn record_drops(
 }
 
 /// The time can stand still, and no file may replace one that is in a roll-up.
-fn file_name(node: &str, time_us: u64) -> String {
-    format!("{node}-{:x}-{time_us}", rand::random::<u32>())
+fn file_name(node: &str, time_us: CaptureTime) -> String {
+    format!("{node}-{:x}-{}", rand::random::<u32>(), time_us.as_micros())
 }
 
 /// Work that is repeated. The log says when it starts to fail and when it works again.
@@ -178,7 +180,7 @@ fn health(status: &Status) -> Vec<TapHealth> {
             site: tap.site.clone(),
             lag_us: tap.lag_us,
             gap_us: tap.gap_us,
-            clock_correction_us: counters.map_or(0, |counters| counters.clock_correction_us),
+            clock_correction_us: counters.map_or(SignedMicros::ZERO, |counters| counters.clock_correction_us),
             retired: tap.state == TapState::Retired,
         }
     });
@@ -187,15 +189,16 @@ fn health(status: &Status) -> Vec<TapHealth> {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_export::layout::MINUTE_US;
+    use crosstap_export::layout::minute_start;
     use crosstap_export::summary::Wanted;
+    use crosstap_timing::{MICROSECOND, Micros, SECOND};
 
     use super::*;
 
     /// A cluster's first sample, which lies `second`s into `minute`.
-    async fn begin(sink: &Sink, minute: u64, second: u64, gap_us: u64) {
+    async fn begin(sink: &Sink, minute: u64, second: u64, gap_us: Micros) {
         let tap = TapHealth { tap: "t".into(), gap_us, ..TapHealth::default() };
-        let sample = Sample::before(minute * MINUTE_US + second * 1_000_000, vec![tap]);
+        let sample = Sample::before(minute_start(minute) + second * SECOND, vec![tap]);
         record(sink, "n", &sample, None, true).await.unwrap();
     }
 
@@ -205,23 +208,23 @@ mod tests {
         let mut samples: Vec<_> =
             summary.tables.health.rows().iter().flat_map(|(_, own)| own.clone()).collect();
         samples.sort_unstable();
-        samples.iter().map(|sample| sample.gap_us).collect()
+        samples.iter().map(|sample| sample.gap_us.as_micros()).collect()
     }
 
     #[tokio::test]
     async fn a_new_clusters_totals_begin_after_those_of_an_earlier_one_in_its_sink() {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-        let old = [TapHealth { tap: "t".into(), gap_us: 1437, ..TapHealth::default() }];
-        let file = health_file("old", 10 * MINUTE_US + 5, &old);
+        let old = [TapHealth { tap: "t".into(), gap_us: 1437 * MICROSECOND, ..TapHealth::default() }];
+        let file = health_file("old", minute_start(10) + 5 * MICROSECOND, &old);
         sink.put(&file.path, file.bytes).await.unwrap();
-        let traffic = health_file("new", 14 * MINUTE_US, &[]);
+        let traffic = health_file("new", minute_start(14), &[]);
         sink.put(&traffic.path.replace(".health", ""), traffic.bytes).await.unwrap();
 
-        begin(&sink, 15, 20, 7).await;
+        begin(&sink, 15, 20, 7 * MICROSECOND).await;
         assert_eq!(gaps(&sink, 10).await, [1437]);
         assert_eq!((gaps(&sink, 14).await, gaps(&sink, 15).await), (vec![0], vec![7]));
-        begin(&sink, 15, 50, 9).await;
+        begin(&sink, 15, 50, 9 * MICROSECOND).await;
         assert_eq!(gaps(&sink, 15).await, [7, 0, 9], "a third cluster, within the minute");
     }
 }

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use crosstap_export::Labels;
 use crosstap_export::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
 use crosstap_record::Record;
+use crosstap_timing::CaptureTime;
 use siphasher::sip::SipHasher;
 
 use super::schema::{BATCH, IP_VERSION, sent_type};
@@ -30,7 +31,7 @@ pub struct Block {
 /// look-up of this one row tells whether the table has the block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Witness {
-    pub last_seen_us: u64,
+    pub last_seen_us: CaptureTime,
     pub client: IpAddr,
 }
 

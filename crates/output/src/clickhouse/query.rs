@@ -7,6 +7,7 @@ use crosstap_export::columns::COLUMNS;
 use crosstap_record::Handshake;
 use crosstap_report::{RecordFilter, TimeRange};
 use crosstap_sink::Order;
+use crosstap_timing::CaptureTime;
 use ipnet::IpNet;
 
 use super::block::Block;
@@ -22,7 +23,7 @@ pub fn block_state(table: &str, Block { id, witness, .. }: &Block) -> String {
     format!(
         "SELECT count(), toInt64(now()) - toInt64({}) FROM {table} \
          WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {id}",
-        witness.last_seen_us / 1_000_000,
+        witness.last_seen_us.since_zero().as_secs(),
         BATCH.0
     )
 }
@@ -153,8 +154,11 @@ fn address(address: IpAddr) -> String {
     format!("toIPv6('{}')", as_ipv6(address))
 }
 
-fn time(time_us: u64) -> String {
-    format!("fromUnixTimestamp64Micro(toInt64({}), 'UTC')", i64::try_from(time_us).unwrap_or(i64::MAX))
+fn time(time_us: CaptureTime) -> String {
+    format!(
+        "fromUnixTimestamp64Micro(toInt64({}), 'UTC')",
+        i64::try_from(time_us.as_micros()).unwrap_or(i64::MAX)
+    )
 }
 
 fn text(text: &str) -> String {

@@ -7,6 +7,7 @@ use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
 use crosstap_report::{Found, RecordFilter, RecordStore, TimeRange};
 use crosstap_sink::{Order, SinkError};
+use crosstap_timing::CaptureTime;
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -104,8 +105,8 @@ impl RecordStore for Search {
     }
 
     /// A table does not say which records came from files of version 1, so their pieces are not joined.
-    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<u64, SinkError>> {
-        future::ok(0).boxed()
+    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
+        future::ok(CaptureTime::ZERO).boxed()
     }
 
     fn address(&self) -> &str {

@@ -76,8 +76,8 @@ impl Messages {
 fn write_key(out: &mut Vec<u8>, record: &Record) {
     let Record { client, server, first_seen_us, client_isn, .. } = record;
     match client_isn {
-        Some(isn) => write!(out, "{client} {server} {first_seen_us} {isn}"),
-        None => write!(out, "{client} {server} {first_seen_us} -"),
+        Some(isn) => write!(out, "{client} {server} {} {isn}", first_seen_us.as_micros()),
+        None => write!(out, "{client} {server} {} -", first_seen_us.as_micros()),
     }
     .expect("a vector takes every write");
 }
@@ -90,6 +90,7 @@ fn partition_of(key: &[u8], partitions: usize) -> usize {
 #[cfg(test)]
 mod tests {
     use crosstap_testkit::RecordMaker;
+    use crosstap_timing::CaptureTime;
 
     use super::*;
 
@@ -99,7 +100,7 @@ mod tests {
         let labels = Labels::new(maker.tap_names_and_sites(), Default::default());
         let (mut first, mut messages) = (maker.next().unwrap(), Messages::default());
         (first.client, first.server) = ("[2001:db8::1]:5".parse().unwrap(), "[::1]:443".parse().unwrap());
-        (first.first_seen_us, first.client_isn) = (17, Some(9));
+        (first.first_seen_us, first.client_isn) = (CaptureTime::from_micros(17), Some(9));
         [first].into_iter().chain(maker).take(3000).for_each(|record| messages.push(&record, &labels));
         let mut keys = std::collections::BTreeSet::new();
         for (_, request) in messages.requests(2, DateTime::UNIX_EPOCH) {

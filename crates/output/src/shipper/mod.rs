@@ -18,6 +18,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use crosstap_export::layout::{is_name, minute_of};
 use crosstap_sink::{Cursor, Registration, Sink, SinkError, off_thread};
+use crosstap_timing::CaptureTime;
 use finder::Finder;
 use futures::{StreamExt, stream};
 pub use metrics::Metrics;
@@ -44,7 +45,7 @@ pub struct Options {
     pub name: String,
     pub share: Share,
     /// Files that end before this time are left out. It can only move a registered shipper's start back.
-    pub from_us: Option<u64>,
+    pub from_us: Option<CaptureTime>,
     /// Whether to wait for more files, once those that are there have been delivered.
     pub follows: bool,
     pub files_at_once: usize,
@@ -135,7 +136,7 @@ impl Shipper {
             }
             let mut now_minute = None;
             if self.options.follows && Instant::now() >= next_round {
-                now_minute = Some(minute_of(crosstap_host::clock::wall_us()));
+                now_minute = Some(minute_of(crosstap_host::clock::wall_us().as_capture()));
                 next_round = Instant::now() + ROUND;
             }
             let mut paths =

@@ -2,6 +2,8 @@
 
 use std::hint::select_unpredictable as select;
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use super::{Column, FIRST_SLOT, Lane, Run, SLOTS, SegmentBatch};
 use crate::{FlowKey, Segment, Side, TapId};
 
@@ -78,8 +80,8 @@ impl SegmentBatch {
                     columns.set_segment(slot, order, item, base_us);
                     if taps > 1 {
                         // It sorts by time and then by order, and ends in the slot.
-                        let time = item.time_us.wrapping_sub(base_us);
-                        sort_keys.push(time << 32 | u64::from(order) << u16::BITS | slot as u64);
+                        let time = item.time_us.wrapping_since(base_us);
+                        sort_keys.push(time.as_micros() << 32 | u64::from(order) << u16::BITS | slot as u64);
                     }
                     (slots, order) = (slots + (1 << shift(item)), order + 1);
                 }
@@ -131,8 +133,9 @@ fn merge_tail(keys: &mut [u64], mut sorted: usize, tail: &mut Vec<u64>) {
 fn split_off_earliest<R: Run>(runs: &mut [(TapId, R)], count: usize) -> Vec<(TapId, R)> {
     let all_before = |time_us| runs.iter().map(|(_, run)| run.count_before(time_us)).sum::<usize>();
     // The latest time that has no more than `count` packets before it, found bit by bit.
-    let cut_us = (0..u64::BITS).rev().fold(0, |cut_us: u64, bit| {
-        if all_before(cut_us | 1 << bit) <= count { cut_us | 1 << bit } else { cut_us }
+    let cut_us = (0..u64::BITS).rev().fold(CaptureTime::ZERO, |cut_us, bit| {
+        let later_us = cut_us + Micros::from_micros(1 << bit);
+        if all_before(later_us) <= count { later_us } else { cut_us }
     });
     let mut ties = count - all_before(cut_us);
     Vec::from_iter(runs.iter_mut().map(|(tap, run)| {

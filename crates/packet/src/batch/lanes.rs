@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::Level;
 
 use super::{Column, Columns, FIRST_SLOT, NEVER, SLOTS, TapSegment};
@@ -67,7 +68,7 @@ impl Lane {
 pub struct KeyLanes<'a> {
     pub columns: &'a mut Columns,
     /// What [`Column::Time`] counts from.
-    pub base_us: u64,
+    pub base_us: CaptureTime,
     /// The instructions to analyse them with. Every level gives the same result.
     pub level: Level,
     /// The open ones, and then the others by their first packets.
@@ -89,7 +90,7 @@ impl<'a> KeyLanes<'a> {
     pub(super) fn new(
         columns: &'a mut Columns,
         lanes: &'a mut [Lane],
-        base_us: u64,
+        base_us: CaptureTime,
         turns: &'a mut Vec<u64>,
         unnoted_end: &'a mut usize,
     ) -> KeyLanes<'a> {
@@ -215,10 +216,10 @@ impl<'a> KeyLanes<'a> {
 
     /// The [`Column::Order`] of the first packet at or after `time_us` or in no open lane, or else [`NEVER`].
     #[inline(always)]
-    pub fn order_at(&self, time_us: u64) -> u32 {
-        match time_us.saturating_sub(self.base_us) {
-            time if time > self.last_time.into() => self.horizon,
-            time => self.search_order(time as u32),
+    pub fn order_at(&self, time_us: CaptureTime) -> u32 {
+        match time_us.saturating_since(self.base_us) {
+            time if time > Micros::from_narrow(self.last_time) => self.horizon,
+            time => self.search_order(time.as_narrow()),
         }
     }
 

@@ -13,6 +13,8 @@ mod run;
 #[cfg(test)]
 mod tests;
 
+use crosstap_timing::CaptureTime;
+
 pub use self::columns::{Column, Columns, FIRST_SLOT, NEVER, SLOTS, WIDTH, misc, shape};
 pub use self::lanes::{KeyLanes, Lane};
 pub use self::run::Run;
@@ -29,7 +31,7 @@ pub type TapSegment = (TapId, Segment);
 pub struct SegmentBatch {
     /// A reader stores lanes anywhere in here, and then names them in [`push_lanes`](Self::push_lanes).
     pub columns: Box<Columns>,
-    base_us: u64,
+    base_us: CaptureTime,
     keys: Vec<BatchKey>,
     lanes: Vec<Lane>,
     segments: Vec<TapSegment>,
@@ -71,7 +73,7 @@ impl SegmentBatch {
     pub const RESERVED_BYTES: usize = Columns::BYTES + (512 << 10);
 
     /// Empties it, for packets from `base_us` up to 2^32 µs later.
-    pub fn clear(&mut self, base_us: u64) {
+    pub fn clear(&mut self, base_us: CaptureTime) {
         (self.base_us, self.used_slots, self.unnoted_end) = (base_us, 0, 0);
         self.keys.clear();
         self.lanes.clear();

@@ -1,5 +1,7 @@
 //! What a batch can be filled from.
 
+use crosstap_timing::CaptureTime;
+
 use crate::Segment;
 
 /// Consecutive packets of one key at one tap, in time order.
@@ -24,7 +26,7 @@ pub trait Run: Copy {
     }
 
     #[inline(always)]
-    fn count_before(&self, time_us: u64) -> usize {
+    fn count_before(&self, time_us: CaptureTime) -> usize {
         self.items().partition_point(|item| self.segment(item).time_us < time_us)
     }
 }

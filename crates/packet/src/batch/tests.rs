@@ -1,14 +1,15 @@
+use crosstap_timing::{CaptureTime, Micros};
 use rand::prelude::*;
 
 use super::*;
 use crate::{Flags, Marks, Side};
 
-const BASE_US: u64 = 1_700_000_000_000_000;
+const BASE_US: CaptureTime = CaptureTime::from_secs(1_700_000_000);
 
 fn random_run(rng: &mut StdRng, len: usize, longest_pause_us: u64) -> Vec<Segment> {
     let mut time_us = BASE_US;
     Vec::from_iter((0..len).map(|_| {
-        time_us += rng.random_range(0..=longest_pause_us);
+        time_us += Micros::from_micros(rng.random_range(0..=longest_pause_us));
         let is_rare = u32::from(rng.random_bool(0.2));
         Segment {
             time_us,

@@ -1,6 +1,7 @@
 //! Builds frames from the inside out. Checksums stay zero, since the parser reads none.
 
 use crosstap_packet::{Frame, Packet, Parser, Skip, link_type};
+use crosstap_timing::CaptureTime;
 
 pub const TCP: u8 = 6;
 pub const UDP: u8 = 17;
@@ -46,7 +47,7 @@ pub fn ethernet(ether_type: u16, payload: &[u8]) -> Vec<u8> {
 }
 
 pub fn frame(link_type: u16, data: &[u8]) -> Frame<'_> {
-    Frame { time_us: 0, link_type, wire_len: data.len() as u32, data }
+    Frame { time_us: CaptureTime::ZERO, link_type, wire_len: data.len() as u32, data }
 }
 
 pub fn parse(data: &[u8]) -> Result<Packet, Skip> {

@@ -1,6 +1,7 @@
 //! A fragmented datagram counts once per copy, with its full length.
 
 use crosstap_packet::{Frame, Packet, Parser, Skip, link_type};
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
@@ -124,15 +125,21 @@ fn a_reused_id_does_not_complete_an_older_datagram() {
         (split_v4(TCP, 1, &tcp(&[], 2000), 1480), split_v4(TCP, 1, &tcp(&TIMESTAMPS, 2500), 1480));
     assert_eq!(lengths([&old[0], &new[0], &new[1], &old[1]]), [2500]);
 
-    let after = |wait_us: u64| {
+    let after = |wait_us: Micros| {
         let mut parser = Parser::default();
         assert_eq!(
-            parser.parse(&Frame { time_us: 7_900_000, ..frame(link_type::RAW, &old[0]) }),
+            parser
+                .parse(&Frame { time_us: CaptureTime::from_millis(7_900), ..frame(link_type::RAW, &old[0]) }),
             Err(Skip::Fragment)
         );
-        parser.parse(&Frame { time_us: 7_900_000 + wait_us, ..frame(link_type::RAW, &old[1]) }).is_ok()
+        parser
+            .parse(&Frame {
+                time_us: CaptureTime::from_millis(7_900) + wait_us,
+                ..frame(link_type::RAW, &old[1])
+            })
+            .is_ok()
     };
-    assert!(after(1_000_000) && !after(2_000_000));
+    assert!(after(SECOND) && !after(Micros::from_secs(2)));
 }
 
 #[test]

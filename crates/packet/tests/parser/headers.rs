@@ -4,6 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use crosstap_packet::{Flags, FlowKey, Frame, Marks, Packet, Parsed, Parser, Segment, Skip, SkipCounts};
 use crosstap_packet::{parse_plain, vector_levels};
+use crosstap_timing::CaptureTime;
 use etherparse::{NetSlice, PacketBuilder, SlicedPacket, TcpOptionElement, TransportSlice, VlanId};
 use fearless_simd::dispatch;
 use rand::rngs::StdRng;
@@ -105,11 +106,12 @@ fn every_set_of_vector_instructions_reads_a_plain_frame_as_the_walk_does() {
         data[at] ^= 1 << rng.random_range(0..8);
         let frame = Frame { data: &data[..rng.random_range(40..200).min(data.len())], ..frame(1, &data) };
         let mut walked = Parsed::default();
-        let walked = Parser::default().walk_into(&frame, &mut walked).map(|()| walked.packet(0));
+        let walked =
+            Parser::default().walk_into(&frame, &mut walked).map(|()| walked.packet(CaptureTime::ZERO));
         for level in vector_levels() {
             let mut out = Parsed::default();
             if dispatch!(level, simd => parse_plain(simd, &frame, 0, &mut out)) == Some(Ok(())) {
-                assert_eq!(Ok(out.packet(0)), walked, "{level:?}: {data:02x?}");
+                assert_eq!(Ok(out.packet(CaptureTime::ZERO)), walked, "{level:?}: {data:02x?}");
                 plain += 1;
             }
         }
@@ -141,7 +143,11 @@ fn the_short_way_reads_any_sequence_of_a_syns_usual_options_as_the_walk_does() {
         for level in vector_levels() {
             let mut out = Parsed::default();
             assert_eq!(dispatch!(level, simd => parse_plain(simd, &frame, 0, &mut out)), Some(Ok(())));
-            assert_eq!(out.packet(0), walked.packet(0), "{level:?}: {words:?}");
+            assert_eq!(
+                out.packet(CaptureTime::ZERO),
+                walked.packet(CaptureTime::ZERO),
+                "{level:?}: {words:?}"
+            );
         }
     }
 }

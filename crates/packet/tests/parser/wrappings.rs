@@ -1,6 +1,7 @@
 //! Link types, tags and tunnels change nothing about the packet inside.
 
 use crosstap_packet::{Frame, Parsed, Parser, Skip, link_type};
+use crosstap_timing::CaptureTime;
 
 use crate::build::*;
 
@@ -51,7 +52,8 @@ fn check_damaged(name: &str, link: u16, bytes: &[u8]) {
         for trailer in [0, 200] {
             let frame = Frame { wire_len: data.len() as u32 + trailer, ..frame(link, &data) };
             let mut walked = Parsed::default();
-            let walked = Parser::default().walk_into(&frame, &mut walked).map(|()| walked.packet(0));
+            let walked =
+                Parser::default().walk_into(&frame, &mut walked).map(|()| walked.packet(CaptureTime::ZERO));
             assert_eq!(Parser::default().parse(&frame), walked, "{name}, bit {bit}, {trailer} bytes more");
         }
     }

@@ -7,30 +7,30 @@ use super::remote::RemoteClock;
 use super::vote::{ClockSource, Role, TieBreakers, vote};
 use super::{ClockId, ClockSample, HostClock, Now, position_ahead_us};
 use crate::messages::{Clocks, ToNode};
-use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime, WallTime};
 
-const VOTE_INTERVAL_US: u64 = 100 * MILLISECOND;
+const VOTE_INTERVAL_US: Micros = Micros::from_millis(100);
 
 /// How long a tap that starts among clocks that disagree waits to hear more of them.
-const FIRST_VOTE_US: u64 = SECOND;
+const FIRST_VOTE_US: Micros = SECOND;
 
 /// A node that is out of reach keeps its vote, so that a failure does not leave a wrong clock in the majority. It loses
 /// it after this long, if two others are heard.
-const REMEMBER_US: u64 = 600 * SECOND;
+const REMEMBER_US: Micros = Micros::from_secs(600);
 
 /// The cluster's clock in terms of the steady one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Estimate {
-    pub offset_us: i64,
+    pub offset_us: SignedMicros,
     /// The offset is too low by the time that a message spends on the way, which is at most this.
-    pub transit_us: u64,
+    pub transit_us: Micros,
 }
 
 /// The host's clocks and the cluster's at one instant.
 #[derive(Clone, Copy, Debug)]
 pub struct Reading {
     pub steady: SteadyTime,
-    pub wall_us: u64,
+    pub wall_us: WallTime,
     /// Whether the wall clock has stepped since the agent started.
     pub has_stepped: bool,
     pub cluster: Estimate,
@@ -38,13 +38,13 @@ pub struct Reading {
 
 impl Reading {
     /// The earliest that the cluster's clock can be.
-    pub fn cluster_us(&self) -> u64 {
-        self.steady.as_micros().saturating_add_signed(self.cluster.offset_us)
+    pub fn cluster_us(&self) -> CaptureTime {
+        self.steady.to_wall(self.cluster.offset_us).as_capture()
     }
 
     /// The latest that a trustworthy clock can read.
     #[inline]
-    pub fn latest_us(&self, max_skew_us: u64) -> u64 {
+    pub fn latest_us(&self, max_skew_us: Micros) -> CaptureTime {
         self.cluster_us() + self.cluster.transit_us + max_skew_us
     }
 }
@@ -52,30 +52,30 @@ impl Reading {
 /// Pass it every [`Clocks`] message, let it [`stamp`](Self::stamp) what goes out, and [`read`](Self::read) it.
 pub struct ClusterClock {
     own: HostClock,
-    max_skew_us: u64,
+    max_skew_us: Micros,
     nodes: BTreeMap<usize, HeardNode>,
     /// The cluster's committed position, from the latest message.
-    position_us: u64,
+    position_us: CaptureTime,
     first_heard_at: Option<SteadyTime>,
     voted_at: SteadyTime,
     estimate: Option<Estimate>,
     /// The first result, while only this host vouches for it: no other has been heard, and nothing committed since.
-    unconfirmed_us: Option<u64>,
+    unconfirmed_us: Option<WallTime>,
 }
 
 struct HeardNode {
     clock: RemoteClock,
     taps: Vec<RemoteClock>,
-    transit_us: u64,
+    transit_us: Micros,
 }
 
 impl ClusterClock {
-    pub fn new(id: ClockId, max_skew_us: u64, now: Now) -> ClusterClock {
+    pub fn new(id: ClockId, max_skew_us: Micros, now: Now) -> ClusterClock {
         ClusterClock {
             own: HostClock::new(id, now),
             max_skew_us,
             nodes: BTreeMap::new(),
-            position_us: 0,
+            position_us: CaptureTime::ZERO,
             first_heard_at: None,
             voted_at: SteadyTime::ZERO,
             estimate: None,
@@ -93,7 +93,7 @@ impl ClusterClock {
     }
 
     /// `transit_us` bounds the time that a message from that node spends on the way.
-    pub fn handle_clocks(&mut self, node: usize, clocks: &Clocks, transit_us: u64, now: Now) {
+    pub fn handle_clocks(&mut self, node: usize, clocks: &Clocks, transit_us: Micros, now: Now) {
         let remote = |sample| RemoteClock::new(sample, now.steady);
         let fresh = || HeardNode { clock: remote(clocks.node), taps: Vec::new(), transit_us };
         let heard = self.nodes.entry(node).or_insert_with(fresh);
@@ -130,7 +130,7 @@ impl ClusterClock {
     /// Until the cluster's clock is known, the host's stands for it.
     pub fn read_or_guess(&mut self, now: Now) -> Reading {
         self.own.sample(now);
-        let own = Estimate { offset_us: now.steady.offset_to(now.wall_us), transit_us: 0 };
+        let own = Estimate { offset_us: now.steady.offset_to(now.wall_us), transit_us: Micros::ZERO };
         Reading {
             steady: now.steady,
             wall_us: now.wall_us,
@@ -140,7 +140,7 @@ impl ClusterClock {
     }
 
     /// How far the cluster has committed into the future, if it has.
-    pub fn position_ahead_us(&self, reading: &Reading) -> Option<u64> {
+    pub fn position_ahead_us(&self, reading: &Reading) -> Option<Micros> {
         position_ahead_us(self.position_us, reading.cluster_us(), self.max_skew_us)
     }
 
@@ -153,10 +153,9 @@ impl ClusterClock {
 
     fn vote(&mut self, own: ClockSample, latest: &Clocks, steady: SteadyTime) {
         let sources = self.sources(own, steady);
-        self.unconfirmed_us.take_if(|first_us| *first_us <= self.position_us);
+        self.unconfirmed_us.take_if(|first_us| first_us.as_capture() <= self.position_us);
         let previous = self.estimate.filter(|_| self.unconfirmed_us.is_none());
-        let previous_us =
-            previous.map(|estimate| steady.as_micros().saturating_add_signed(estimate.offset_us));
+        let previous_us = previous.map(|estimate| steady.to_wall(estimate.offset_us));
         let tie_breakers =
             TieBreakers { max_skew_us: self.max_skew_us, position_us: self.position_us, previous_us };
         let Some(winner) = vote(&sources, &tie_breakers) else { return };
@@ -179,7 +178,7 @@ impl ClusterClock {
     }
 
     fn sources(&self, own: ClockSample, steady: SteadyTime) -> Vec<ClockSource> {
-        let mut sources = vec![ClockSource { sample: own, transit_us: 0, role: Role::Tap }];
+        let mut sources = vec![ClockSource { sample: own, transit_us: Micros::ZERO, role: Role::Tap }];
         let mut processes = BTreeSet::from([own.id.process]);
         let mut nodes: Vec<_> = self.nodes.values().collect();
         // Of several reports of one tap's clock, the latest counts.

@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Feed, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
 
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros, SteadyTime};
 
 use super::{CLOCK_JUMP_US, Reading};
 
@@ -26,10 +26,10 @@ pub struct Guarded {
 /// any frame that [`is_ahead`](Self::is_ahead), before pushing it.
 pub struct ClockGuard {
     sharding: Sharding,
-    step_us: u64,
+    step_us: Micros,
     room: StepRoom,
     sealing_threads: usize,
-    max_skew_us: u64,
+    max_skew_us: Micros,
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
     strays: Feed,
@@ -38,12 +38,12 @@ pub struct ClockGuard {
     delivered_at: SteadyTime,
     clocks: Reading,
     /// How far the host's clock is from the cluster's, while that is too far.
-    skew_us: Option<i64>,
+    skew_us: Option<SignedMicros>,
     /// No frame from before this time is expected any more.
-    watermark_us: u64,
+    watermark_us: CaptureTime,
     /// The same, not rounded down to the grid.
-    reached_us: u64,
-    newest_us: u64,
+    reached_us: CaptureTime,
+    newest_us: CaptureTime,
     is_dark: bool,
 }
 
@@ -51,10 +51,10 @@ impl ClockGuard {
     /// Nothing is known of the time before `began_us`.
     pub fn new(
         sharding: Sharding,
-        step_us: u64,
-        max_skew_us: u64,
+        step_us: Micros,
+        max_skew_us: Micros,
         clocks: Reading,
-        began_us: u64,
+        began_us: CaptureTime,
     ) -> ClockGuard {
         let mut guard = ClockGuard {
             feed: Feed::new(sharding.clone(), step_us),
@@ -68,13 +68,13 @@ impl ClockGuard {
             delivered_at: clocks.steady,
             clocks,
             skew_us: None,
-            watermark_us: 0,
-            reached_us: 0,
-            newest_us: 0,
+            watermark_us: CaptureTime::ZERO,
+            reached_us: CaptureTime::ZERO,
+            newest_us: CaptureTime::ZERO,
             is_dark: false,
         };
         // Frames that were captured before the guard started may have been stamped before the clock stepped.
-        guard.declare_gap(if clocks.has_stepped { u64::MAX } else { began_us });
+        guard.declare_gap(if clocks.has_stepped { CaptureTime::MAX } else { began_us });
         guard.handle_clocks(clocks);
         guard
     }
@@ -96,12 +96,12 @@ impl ClockGuard {
         self.feed.batcher.set_sealing_threads(threads);
     }
 
-    pub fn skew_us(&self) -> Option<i64> {
+    pub fn skew_us(&self) -> Option<SignedMicros> {
         self.skew_us
     }
 
     /// How far the capture has come, by a clock that is trusted.
-    pub fn reached_us(&self) -> u64 {
+    pub fn reached_us(&self) -> CaptureTime {
         self.reached_us
     }
 
@@ -121,12 +121,12 @@ impl ClockGuard {
     }
 
     /// See [`Feed::first_frame_us`].
-    pub fn first_frame_us(&self) -> Option<u64> {
+    pub fn first_frame_us(&self) -> Option<CaptureTime> {
         self.feed.first_frame_us()
     }
 
     /// See [`Feed::last_frame_us`].
-    pub fn last_frame_us(&self) -> u64 {
+    pub fn last_frame_us(&self) -> CaptureTime {
         self.feed.last_frame_us()
     }
 
@@ -139,10 +139,10 @@ impl ClockGuard {
         let allowance_us = clocks.latest_us(self.max_skew_us) - clocks.cluster_us() + self.step_us;
         let cluster_us = clocks.cluster_us().max(self.watermark_us.saturating_sub(allowance_us));
         let trusted_us = cluster_us.saturating_sub(self.max_skew_us)..=self.latest_us();
-        self.skew_us =
-            (!trusted_us.contains(&clocks.wall_us)).then(|| clocks.wall_us.wrapping_sub(cluster_us) as i64);
+        let stamp_us = clocks.wall_us.as_capture();
+        self.skew_us = (!trusted_us.contains(&stamp_us)).then(|| stamp_us.signed_since(cluster_us));
         if stepped || was_skewed || self.skew_us.is_some() {
-            self.declare_gap(u64::MAX);
+            self.declare_gap(CaptureTime::MAX);
         }
         if self.skew_us.is_some() {
             self.move_watermark(clocks.cluster_us());
@@ -153,7 +153,7 @@ impl ClockGuard {
 
     /// Whether a frame with this stamp would come from the future.
     #[inline]
-    pub fn is_ahead(&self, time_us: u64) -> bool {
+    pub fn is_ahead(&self, time_us: CaptureTime) -> bool {
         time_us > self.latest_us()
     }
 
@@ -213,14 +213,18 @@ impl ClockGuard {
     }
 
     /// The timestamps that show no gap.
-    fn trusted_us(&self) -> Range<u64> {
-        let end_us = if self.skew_us.is_some() { 0 } else { self.latest_us().saturating_add(1) };
+    fn trusted_us(&self) -> Range<CaptureTime> {
+        let end_us = if self.skew_us.is_some() {
+            CaptureTime::ZERO
+        } else {
+            self.latest_us().saturating_add(MICROSECOND)
+        };
         self.watermark_us.saturating_sub(self.max_skew_us)..end_us
     }
 
     /// Where a frame with this timestamp goes, once any gap that it shows has been declared.
     #[inline]
-    fn feed_for(&mut self, time_us: u64) -> &mut Feed {
+    fn feed_for(&mut self, time_us: CaptureTime) -> &mut Feed {
         if self.skew_us.is_some() || self.is_ahead(time_us) {
             self.declare_gap(self.clocks.cluster_us());
             return &mut self.strays;
@@ -228,14 +232,14 @@ impl ClockGuard {
         if time_us + self.max_skew_us < self.watermark_us {
             // The frame is counted, but the watermark has already passed its time, so the open step is marked
             // as a gap.
-            self.feed.batcher.declare_gap(0);
+            self.feed.batcher.declare_gap(CaptureTime::ZERO);
         }
         self.newest_us = self.newest_us.max(time_us);
         &mut self.feed
     }
 
     /// Frames may be missing from the watermark up to `until_us`, or to the present if that is earlier.
-    pub fn declare_gap(&mut self, until_us: u64) {
+    pub fn declare_gap(&mut self, until_us: CaptureTime) {
         self.feed.batcher.declare_gap(until_us.min(self.latest_us()));
     }
 
@@ -245,7 +249,7 @@ impl ClockGuard {
     }
 
     /// The capture has shown every frame that it stamped before `time_us`.
-    pub fn advance(&mut self, time_us: u64) {
+    pub fn advance(&mut self, time_us: CaptureTime) {
         if self.skew_us.is_none() && !self.is_ahead(time_us) {
             self.move_watermark(time_us);
             self.is_dark = self.feed.advance(time_us);
@@ -256,7 +260,7 @@ impl ClockGuard {
     pub fn close(&mut self) -> Guarded {
         let end_us = self.newest_us.max(self.watermark_us);
         self.feed.flush();
-        self.feed.batcher.declare_gap(end_us + 1);
+        self.feed.batcher.declare_gap(end_us + MICROSECOND);
         self.feed.batcher.advance(end_us + self.step_us);
         let batches = std::iter::from_fn(|| self.feed.batcher.poll_batch()).collect();
         self.delivery(batches)
@@ -283,7 +287,8 @@ impl ClockGuard {
         strays.extend(batches);
         let (room, may_have_hosts_frames) = (self.room, self.feed.may_have_hosts_frames);
         let sealing_threads = self.sealing_threads;
-        *self = ClockGuard::new(self.sharding.clone(), self.step_us, self.max_skew_us, clocks, u64::MAX);
+        *self =
+            ClockGuard::new(self.sharding.clone(), self.step_us, self.max_skew_us, clocks, CaptureTime::MAX);
         self.set_room(room);
         self.set_sealing_threads(sealing_threads);
         self.feed.may_have_hosts_frames = may_have_hosts_frames;
@@ -313,13 +318,13 @@ impl ClockGuard {
         Guarded { batches, strays, counters }
     }
 
-    fn move_watermark(&mut self, time_us: u64) {
+    fn move_watermark(&mut self, time_us: CaptureTime) {
         self.reached_us = self.reached_us.max(time_us);
         self.watermark_us = self.watermark_us.max(Grid::new(self.step_us).floor(time_us));
     }
 
     #[inline]
-    pub fn latest_us(&self) -> u64 {
+    pub fn latest_us(&self) -> CaptureTime {
         self.clocks.latest_us(self.max_skew_us)
     }
 }
@@ -330,10 +335,10 @@ mod tests {
 
     use super::*;
     use crate::clock::Estimate;
-    use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
+    use crosstap_timing::{MILLISECOND, SECOND, WallTime};
 
-    const EPOCH_US: u64 = 1_800_000_000 * SECOND;
-    const ROUND_US: u64 = 50 * MILLISECOND;
+    const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+    const ROUND_US: Micros = Micros::from_millis(50);
     const SYN: [u8; 40] = [
         0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, //
         4, 0, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0,
@@ -347,32 +352,46 @@ mod tests {
         gaps_ms: Vec<(u64, u64)>,
     }
 
+    /// When each round begins.
+    fn rounds(seconds: u64) -> impl Iterator<Item = Micros> {
+        (0..seconds * SECOND / ROUND_US).map(|round| round * ROUND_US)
+    }
+
     fn guard(clocks: Reading) -> ClockGuard {
-        ClockGuard::new(Sharding::new([0; 16], 4), 250_000, 250_000, clocks, clocks.wall_us)
+        ClockGuard::new(
+            Sharding::new([0; 16], 4),
+            250 * MILLISECOND,
+            250 * MILLISECOND,
+            clocks,
+            clocks.wall_us.as_capture(),
+        )
     }
 
     /// Ten seconds with a frame in every round. The closures give the errors of the host's clock and of
     /// the stamps, in milliseconds, by the second.
     fn run(host_ms: impl Fn(u64) -> i64, stamp_ms: impl Fn(u64) -> i64) -> Run {
-        let off =
-            |steady_us: u64, error_ms: i64| (EPOCH_US + steady_us).saturating_add_signed(error_ms * 1000);
-        let cluster = Estimate { offset_us: EPOCH_US as i64, transit_us: 1000 };
-        let clocks = |steady_us| Reading {
-            steady: SteadyTime::from_micros(steady_us),
-            wall_us: off(steady_us, host_ms(steady_us / SECOND)),
+        let off = |steady_us: Micros, error_ms: i64| {
+            (EPOCH_US + steady_us).saturating_add_signed(SignedMicros::from_millis(error_ms))
+        };
+        let cluster = Estimate { offset_us: EPOCH_US.since_zero().signed(), transit_us: MILLISECOND };
+        let clocks = |steady_us: Micros| Reading {
+            steady: SteadyTime::ZERO + steady_us,
+            wall_us: off(steady_us, host_ms(steady_us / SECOND)).as_wall(),
             has_stepped: false,
             cluster,
         };
-        let (mut guard, mut deliveries) = (guard(clocks(0)), Vec::new());
-        for steady_us in (0..10 * SECOND).step_by(ROUND_US as usize) {
+        let (mut guard, mut deliveries) = (guard(clocks(Micros::ZERO)), Vec::new());
+        for steady_us in rounds(10) {
             guard.handle_clocks(clocks(steady_us));
             let time_us = off(steady_us, stamp_ms(steady_us / SECOND));
             let frame = Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
             guard.push_all([(frame, false, None)].into_iter());
-            guard.advance(clocks(steady_us).wall_us);
+            guard.advance(clocks(steady_us).wall_us.as_capture());
             deliveries.extend(guard.poll_delivery());
-            let watermark_us = deliveries.last().map_or(0, |delivery| delivery.batches.last().unwrap().to_us);
-            assert!(watermark_us.abs_diff(EPOCH_US + steady_us) <= 500 * MILLISECOND, "at {steady_us} us");
+            let watermark_us = deliveries
+                .last()
+                .map_or(CaptureTime::ZERO, |delivery| delivery.batches.last().unwrap().to_us);
+            assert!(watermark_us.abs_diff(EPOCH_US + steady_us) <= 500 * MILLISECOND, "at {steady_us:?}");
         }
         deliveries.push(guard.close());
         assert_eq!(deliveries.last().unwrap().counters.read(), 200);
@@ -383,7 +402,7 @@ mod tests {
             for batch in delivery.batches {
                 run.sent += batch.packets();
                 let [from_ms, to_ms] =
-                    [batch.from_us, batch.to_us].map(|us| us.saturating_sub(EPOCH_US) / 1000);
+                    [batch.from_us, batch.to_us].map(|us| us.saturating_since(EPOCH_US).as_millis());
                 match run.gaps_ms.last_mut() {
                     Some(gap) if batch.lossy && gap.1 == from_ms => gap.1 = to_ms,
                     _ if batch.lossy => run.gaps_ms.push((from_ms, to_ms)),
@@ -396,18 +415,18 @@ mod tests {
 
     #[test]
     fn lldp_shows_that_a_mirror_works_only_if_it_cannot_be_the_hosts_own() {
-        let cluster = Estimate { offset_us: EPOCH_US as i64, transit_us: 1000 };
-        let clocks = |us| Reading {
-            steady: SteadyTime::from_micros(us),
-            wall_us: EPOCH_US + us,
+        let cluster = Estimate { offset_us: EPOCH_US.since_zero().signed(), transit_us: MILLISECOND };
+        let clocks = |us: Micros| Reading {
+            steady: SteadyTime::ZERO + us,
+            wall_us: EPOCH_US.as_wall() + us,
             has_stepped: false,
             cluster,
         };
         let lldp = [&[2; 12][..], &[0x88, 0xcc], &[0; 26]].concat();
         for trusts in [false, true] {
-            let mut guard = guard(clocks(0));
+            let mut guard = guard(clocks(Micros::ZERO));
             trusts.then(|| guard.trust_all_frames());
-            for (port, us) in (0..).zip((0..12 * SECOND).step_by(ROUND_US as usize)) {
+            for (port, us) in (0..).zip(rounds(12)) {
                 let mut syn = SYN;
                 syn[21] = port;
                 let (link_type, data) = if us < 6 * SECOND {
@@ -416,7 +435,7 @@ mod tests {
                     (link_type::ETHERNET, &lldp[..])
                 };
                 guard.handle_clocks(clocks(us));
-                if us < 6 * SECOND || us % SECOND == 0 {
+                if us < 6 * SECOND || us % SECOND == Micros::ZERO {
                     guard.push(&Frame { time_us: EPOCH_US + us, link_type, wire_len: 40, data }, false);
                 }
                 guard.advance(EPOCH_US + us);
@@ -462,31 +481,32 @@ mod tests {
 
     #[test]
     fn frames_do_not_pile_up_behind_the_watermark_when_every_clock_is_set_back() {
-        let at = |wall_us: u64| Reading {
+        let at = |wall_us: WallTime| Reading {
             steady: SteadyTime::ZERO,
             wall_us,
             has_stepped: false,
-            cluster: Estimate { offset_us: wall_us as i64, transit_us: 0 },
+            cluster: Estimate { offset_us: wall_us.since_zero().signed(), transit_us: Micros::ZERO },
         };
-        let mut guard = guard(at(EPOCH_US));
+        let mut guard = guard(at(EPOCH_US.as_wall()));
         guard.advance(EPOCH_US);
         let time_us = EPOCH_US - 3600 * SECOND;
-        guard.handle_clocks(at(time_us));
+        guard.handle_clocks(at(time_us.as_wall()));
         let frame = Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
         guard.push_all([(frame, false, None)].into_iter());
         let Guarded { batches, strays, .. } = guard.close();
         assert_eq!([batches, strays].map(|all| all.iter().map(Batch::packets).sum::<u64>()), [0, 1]);
     }
 
-    fn agreeing(steady_us: u64, wall_us: u64) -> Reading {
-        let steady = SteadyTime::from_micros(steady_us);
-        let cluster = Estimate { offset_us: steady.offset_to(wall_us), transit_us: 0 };
+    fn agreeing(steady_us: Micros, time_us: CaptureTime) -> Reading {
+        let wall_us = time_us.as_wall();
+        let steady = SteadyTime::ZERO + steady_us;
+        let cluster = Estimate { offset_us: steady.offset_to(wall_us), transit_us: Micros::ZERO };
         Reading { steady, wall_us, has_stepped: false, cluster }
     }
 
     #[test]
     fn strays_are_delivered_although_the_watermark_stands_still() {
-        let mut guard = guard(agreeing(0, EPOCH_US));
+        let mut guard = guard(agreeing(Micros::ZERO, EPOCH_US));
         guard.advance(EPOCH_US);
         let mut delivered = 0;
         for round in 0..200 {
@@ -506,14 +526,17 @@ mod tests {
     fn a_guard_that_starts_over_keeps_its_books_and_leaves_its_watermark_behind() {
         let syn = |time_us| Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
         let wrong_us = EPOCH_US + 3600 * SECOND;
-        let mut guard = guard(agreeing(0, wrong_us));
+        let mut guard = guard(agreeing(Micros::ZERO, wrong_us));
         guard.push(&syn(wrong_us), false);
-        let Guarded { batches, strays, .. } = guard.start_over(agreeing(0, EPOCH_US));
+        let Guarded { batches, strays, .. } = guard.start_over(agreeing(Micros::ZERO, EPOCH_US));
         assert_eq!((batches.len(), strays.iter().map(Batch::packets).sum::<u64>()), (0, 1));
         guard.push(&syn(EPOCH_US), false);
         let Guarded { batches, counters, .. } = guard.close();
         assert_eq!((batches.iter().map(Batch::packets).sum::<u64>(), counters.packets), (1, 2));
-        assert!(batches[0].from_us == 0 && batches.iter().all(|batch| batch.lossy && batch.to_us < wrong_us));
+        assert!(
+            batches[0].from_us == CaptureTime::ZERO
+                && batches.iter().all(|batch| batch.lossy && batch.to_us < wrong_us)
+        );
     }
 
     #[test]

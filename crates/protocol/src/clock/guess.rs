@@ -2,16 +2,18 @@
 
 use std::ops::RangeInclusive;
 
+use crosstap_timing::{Micros, SignedMicros};
+
 use super::Reading;
 
 /// What the host's clock has read since the guess began, as offsets from the steady clock.
 pub struct Guess {
-    offsets_us: RangeInclusive<i64>,
-    max_skew_us: u64,
+    offsets_us: RangeInclusive<SignedMicros>,
+    max_skew_us: Micros,
 }
 
 impl Guess {
-    pub fn new(clocks: &Reading, max_skew_us: u64) -> Guess {
+    pub fn new(clocks: &Reading, max_skew_us: Micros) -> Guess {
         let offset_us = clocks.steady.offset_to(clocks.wall_us);
         Guess { offsets_us: offset_us..=offset_us, max_skew_us }
     }
@@ -23,13 +25,13 @@ impl Guess {
         self.offsets_us = ends_us[0]..=ends_us[1];
         let trusted_us =
             clocks.cluster_us().saturating_sub(self.max_skew_us)..=clocks.latest_us(self.max_skew_us);
-        ends_us.iter().all(|&us| trusted_us.contains(&clocks.steady.as_micros().saturating_add_signed(us)))
+        ends_us.iter().all(|&us| trusted_us.contains(&clocks.steady.to_wall(us).as_capture()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use crosstap_timing::SteadyTime;
+    use crosstap_timing::{MICROSECOND, SteadyTime, WallTime};
 
     use super::*;
     use crate::clock::Estimate;
@@ -38,11 +40,11 @@ mod tests {
     fn holds(readings: &[(u64, i64)]) -> bool {
         let reading = |&(wall_us, offset_us): &(u64, i64)| Reading {
             steady: SteadyTime::ZERO,
-            wall_us,
+            wall_us: WallTime::from_micros(wall_us),
             has_stepped: false,
-            cluster: Estimate { offset_us, transit_us: 0 },
+            cluster: Estimate { offset_us: SignedMicros::from_micros(offset_us), transit_us: Micros::ZERO },
         };
-        let mut guess = Guess::new(&reading(&readings[0]), 10);
+        let mut guess = Guess::new(&reading(&readings[0]), 10 * MICROSECOND);
         readings.iter().all(|clocks| guess.holds(&reading(clocks)))
     }
 

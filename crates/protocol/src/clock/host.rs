@@ -1,5 +1,6 @@
 //! One process's view of its own wall clock.
 
+use crosstap_timing::{Micros, SignedMicros, WallTime};
 use serde::{Deserialize, Serialize};
 
 use super::CLOCK_JUMP_US;
@@ -8,17 +9,17 @@ pub use crosstap_timing::{ClockId, Now};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockSample {
     pub id: ClockId,
-    pub wall_us: u64,
+    pub wall_us: WallTime,
     /// The part of `wall_us` that came from steps which are not believed yet.
-    pub jump_us: i64,
+    pub jump_us: SignedMicros,
     /// How long the process has watched the clock run without a step.
-    pub steady_for_us: u64,
+    pub steady_for_us: Micros,
 }
 
 impl ClockSample {
     /// What the clock would read had it not stepped.
-    pub fn unstepped_us(&self) -> u64 {
-        self.wall_us.wrapping_sub(self.jump_us as u64)
+    pub fn unstepped_us(&self) -> WallTime {
+        self.wall_us.wrapping_sub(self.jump_us.wrapped())
     }
 }
 
@@ -30,9 +31,9 @@ impl ClockSample {
 pub struct HostClock {
     id: ClockId,
     /// The wall clock less the uptime: as last read, and as believed.
-    offset_us: i64,
-    believed_offset_us: i64,
-    stepped_at_us: u64,
+    offset_us: SignedMicros,
+    believed_offset_us: SignedMicros,
+    stepped_at_us: Micros,
     has_stepped: bool,
 }
 
@@ -66,6 +67,6 @@ impl HostClock {
     }
 }
 
-fn offset_us(now: Now) -> i64 {
-    now.wall_us.wrapping_sub(now.uptime_us) as i64
+fn offset_us(now: Now) -> SignedMicros {
+    now.wall_us.signed_since(WallTime::ZERO + now.uptime_us)
 }

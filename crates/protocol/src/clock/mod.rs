@@ -21,26 +21,31 @@ pub use host::{ClockId, ClockSample, HostClock, Now};
 pub use remote::RemoteClock;
 pub use vote::{ClockSource, Role, TieBreakers, vote};
 
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 /// How many taps' clocks a node passes on. The receiving tap's own may be one of them, and it needs two
 /// others to outvote a node.
 pub const TAPS_PASSED_ON: usize = 4;
 
 /// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.
-const CLOCK_JUMP_US: u64 = 10 * MILLISECOND;
+const CLOCK_JUMP_US: Micros = Micros::from_millis(10);
 
 /// How far the committed position can be ahead of a right clock, beyond `max-skew`. A tap is declared from a few
 /// seconds ahead, and the position goes there if all other taps end.
-pub const POSITION_MARGIN_US: u64 = 10 * SECOND;
+pub const POSITION_MARGIN_US: Micros = Micros::from_secs(10);
 
 /// How far the committed position is ahead of a clock, if that is too far for both to be right.
-pub fn position_ahead_us(position_us: u64, clock_us: u64, max_skew_us: u64) -> Option<u64> {
-    position_us.checked_sub(clock_us).filter(|&ahead_us| ahead_us > max_skew_us + POSITION_MARGIN_US)
+pub fn position_ahead_us(
+    position_us: CaptureTime,
+    clock_us: CaptureTime,
+    max_skew_us: Micros,
+) -> Option<Micros> {
+    Some(position_us.saturating_since(clock_us))
+        .filter(|&ahead_us| ahead_us > max_skew_us + POSITION_MARGIN_US)
 }
 
 /// What to tell an operator whose cluster has committed into the future.
-pub fn describe_time_ahead(ahead_us: u64) -> String {
+pub fn describe_time_ahead(ahead_us: Micros) -> String {
     format!(
         "the cluster's time is {} s ahead of the clocks, and packets from before it are refused; \
          if the clocks are right, run `crosstap admin reset-time`",

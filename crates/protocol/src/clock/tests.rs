@@ -1,8 +1,8 @@
 use super::*;
 use crate::messages::Clocks;
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{MICROSECOND, MILLISECOND, SignedMicros, SteadyTime};
 
-const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 const HOUR_S: i64 = 3600;
 
 /// A host, and the error of its clock in seconds at each second of the run.
@@ -22,17 +22,17 @@ fn behind(host: u64) -> Host {
 }
 
 impl Host {
-    fn now(self, steady_us: u64) -> Now {
-        let error_us = self.1(steady_us / SECOND) * SECOND as i64;
+    fn now(self, steady_us: Micros) -> Now {
+        let error_us = SignedMicros::from_secs(self.1(steady_us / SECOND));
         Now {
-            steady: SteadyTime::from_micros(steady_us),
+            steady: SteadyTime::ZERO + steady_us,
             uptime_us: steady_us,
-            wall_us: (EPOCH_US + steady_us).saturating_add_signed(error_us),
+            wall_us: (EPOCH_US.as_wall() + steady_us).saturating_add_signed(error_us),
         }
     }
 
     fn clock(self, process: usize) -> HostClock {
-        HostClock::new(ClockId { host: self.0, process: process as u64 }, self.now(0))
+        HostClock::new(ClockId { host: self.0, process: process as u64 }, self.now(Micros::ZERO))
     }
 }
 
@@ -45,7 +45,7 @@ struct Run<'a> {
     hears: fn(usize, u64) -> bool,
     /// As the nodes report it.
     node_count: usize,
-    position_us: u64,
+    position_us: CaptureTime,
     seconds: u64,
 }
 
@@ -56,7 +56,7 @@ fn run(tap: Host, nodes: &[Host]) -> Run<'_> {
         other_taps: &[],
         hears: |_, _| true,
         node_count: nodes.len(),
-        position_us: 0,
+        position_us: CaptureTime::ZERO,
         seconds: 20,
     }
 }
@@ -65,11 +65,11 @@ impl Run<'_> {
     /// Each error that the cluster's clock takes on, in seconds, with the second in which it does.
     fn errors(&self) -> Vec<(u64, i64)> {
         let id = ClockId { host: self.tap.0, process: u64::MAX };
-        let mut clock = ClusterClock::new(id, 250 * MILLISECOND, self.tap.now(0));
+        let mut clock = ClusterClock::new(id, 250 * MILLISECOND, self.tap.now(Micros::ZERO));
         let hosts = || self.nodes.iter().chain(self.other_taps);
         let mut clocks: Vec<_> = hosts().enumerate().map(|(process, host)| host.clock(process)).collect();
         let mut errors: Vec<(u64, i64)> = Vec::new();
-        for tick_us in (0..self.seconds * SECOND).step_by(250_000) {
+        for tick_us in (0..4 * self.seconds).map(|tick| tick * SECOND / 4) {
             let samples: Vec<_> =
                 hosts().zip(&mut clocks).map(|(host, clock)| clock.sample(host.now(tick_us))).collect();
             let (nodes, taps) = samples.split_at(self.nodes.len());
@@ -82,9 +82,9 @@ impl Run<'_> {
                     position_us,
                     awaits_taps: false,
                 };
-                clock.handle_clocks(node, &message, 1000, self.tap.now(tick_us));
+                clock.handle_clocks(node, &message, MILLISECOND, self.tap.now(tick_us));
                 let Some(reading) = clock.read(self.tap.now(tick_us)) else { continue };
-                let error_s = reading.cluster_us().wrapping_sub(EPOCH_US + tick_us) as i64 / SECOND as i64;
+                let error_s = reading.cluster_us().signed_since(EPOCH_US + tick_us).as_secs();
                 if errors.last().is_none_or(|&(_, last_s)| last_s != error_s) {
                     errors.push((tick_us / SECOND, error_s));
                 }
@@ -196,20 +196,22 @@ fn a_step_that_an_independent_clock_confirms_is_believed_at_once() {
 #[test]
 fn a_suspended_host_has_not_stepped() {
     let mut clock = right(0).clock(0);
-    let resumed = Now { steady: SteadyTime::from_micros(SECOND), ..right(0).now(8 * 3600 * SECOND) };
-    assert_eq!(clock.sample(resumed).jump_us, 0);
+    let resumed = Now { steady: SteadyTime::ZERO + SECOND, ..right(0).now(8 * 3600 * SECOND) };
+    assert_eq!(clock.sample(resumed).jump_us, SignedMicros::ZERO);
 }
 
 #[test]
 fn delayed_messages_do_not_move_a_remote_clock() {
     let mut host = right(0).clock(0);
-    let mut remote = remote::RemoteClock::new(host.sample(right(0).now(0)), SteadyTime::from_micros(500));
+    let mut remote =
+        remote::RemoteClock::new(host.sample(right(0).now(Micros::ZERO)), SteadyTime::from_micros(500));
     for tick in 1..80 {
-        let (now_us, delay_us) = (tick * SECOND / 4, if tick % 8 == 0 { 500 } else { 900_000 });
-        remote.handle_sample(host.sample(right(0).now(now_us)), SteadyTime::from_micros(now_us + delay_us));
+        let (now_us, delay_us) =
+            (tick * SECOND / 4, Micros::from_micros(if tick % 8 == 0 { 500 } else { 900_000 }));
+        remote.handle_sample(host.sample(right(0).now(now_us)), SteadyTime::ZERO + now_us + delay_us);
         assert_eq!(
-            remote.sample_at(SteadyTime::from_micros(now_us + SECOND)).wall_us,
-            EPOCH_US + now_us + SECOND - 500
+            remote.sample_at(SteadyTime::ZERO + now_us + SECOND).wall_us,
+            EPOCH_US.as_wall() + now_us + SECOND - 500 * MICROSECOND
         );
     }
 }

@@ -4,20 +4,20 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use super::{ClockSample, position_ahead_us};
-use crosstap_timing::{LINK_TIMEOUT_US, SECOND};
+use crosstap_timing::{CaptureTime, LINK_TIMEOUT_US, Micros, SignedMicros, WallTime};
 
 /// Two processes on one host notice a step within this time of each other.
-const SAME_JUMP_US: u64 = 2 * SECOND;
+const SAME_JUMP_US: Micros = Micros::from_secs(2);
 
 /// Links that hold a message up for longer are closed.
-const RELAY_DELAY_US: u64 = 2 * LINK_TIMEOUT_US;
+const RELAY_DELAY_US: Micros = LINK_TIMEOUT_US.times(2);
 
 /// A clock as it is known at the instant of the vote.
 #[derive(Clone, Copy)]
 pub struct ClockSource {
     pub sample: ClockSample,
     /// The sample is too low by at most this.
-    pub transit_us: u64,
+    pub transit_us: Micros,
     pub role: Role,
 }
 
@@ -32,21 +32,21 @@ pub enum Role {
 
 /// What is known besides the clocks, to break ties.
 pub struct TieBreakers {
-    pub max_skew_us: u64,
-    pub position_us: u64,
+    pub max_skew_us: Micros,
+    pub position_us: CaptureTime,
     /// The last vote's result, advanced to now.
-    pub previous_us: Option<u64>,
+    pub previous_us: Option<WallTime>,
 }
 
 impl TieBreakers {
-    fn is_past(&self, time_us: u64) -> bool {
-        position_ahead_us(self.position_us, time_us, self.max_skew_us).is_some()
+    fn is_past(&self, time_us: WallTime) -> bool {
+        position_ahead_us(self.position_us, time_us.as_capture(), self.max_skew_us).is_some()
     }
 }
 
 pub struct Winner {
-    pub time_us: u64,
-    pub transit_us: u64,
+    pub time_us: WallTime,
+    pub transit_us: Micros,
     /// Whether two nodes agree with it, or every clock does.
     pub is_clear: bool,
 }
@@ -60,7 +60,7 @@ pub struct Winner {
 pub fn vote(sources: &[ClockSource], tie_breakers: &TieBreakers) -> Option<Winner> {
     let transit_us = sources.iter().map(|source| source.transit_us).max()?;
     let tolerance_us = tie_breakers.max_skew_us + transit_us;
-    let has_steps = sources.iter().any(|source| source.sample.jump_us != 0);
+    let has_steps = sources.iter().any(|source| source.sample.jump_us != SignedMicros::ZERO);
     let time_us = |ClockSource { sample, .. }: &ClockSource| {
         if has_steps { believed_us(sample, sources, tie_breakers, tolerance_us) } else { sample.wall_us }
     };
@@ -69,11 +69,11 @@ pub fn vote(sources: &[ClockSource], tie_breakers: &TieBreakers) -> Option<Winne
 
     // Processes on one host disagree only if each has a clock of its own, as in some sandboxes.
     let one_host = sources.iter().all(|source| source.sample.id.host == sources[0].sample.id.host);
-    let count_clocks = |group: &[(u64, &ClockSource)]| {
+    let count_clocks = |group: &[(WallTime, &ClockSource)]| {
         let ids = group.iter().map(|(_, source)| source.sample.id);
         ids.map(|id| if one_host { id.process } else { id.host }).collect::<BTreeSet<_>>().len()
     };
-    let is_far_from_first_hand = |time_us: u64| {
+    let is_far_from_first_hand = |time_us: WallTime| {
         let mut first_hand = times.iter().filter(|(_, source)| source.role != Role::RelayedTap);
         first_hand.all(|&(other_us, _)| other_us.abs_diff(time_us) > RELAY_DELAY_US)
     };
@@ -105,14 +105,15 @@ fn believed_us(
     clock: &ClockSample,
     sources: &[ClockSource],
     tie_breakers: &TieBreakers,
-    tolerance_us: u64,
-) -> u64 {
+    tolerance_us: Micros,
+) -> WallTime {
     let agreeing = || {
         let samples = sources.iter().map(|source| &source.sample);
         samples.filter(|other| other.wall_us.abs_diff(clock.wall_us) <= tolerance_us)
     };
     // A process that started after the step knows nothing of it, but another on its host may.
-    let stepped = || agreeing().filter(|other| other.id.host == clock.id.host && other.jump_us != 0);
+    let stepped =
+        || agreeing().filter(|other| other.id.host == clock.id.host && other.jump_us != SignedMicros::ZERO);
     let Some(age_us) = stepped().map(|other| other.steady_for_us).max() else { return clock.wall_us };
     let is_independent = |other: &ClockSample| {
         other.id.host != clock.id.host || other.steady_for_us > age_us.saturating_add(SAME_JUMP_US)

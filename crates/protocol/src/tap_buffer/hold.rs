@@ -6,27 +6,27 @@
 use std::collections::BTreeMap;
 
 use crosstap_slice::Batch;
-use crosstap_timing::{NEW_LINK_US, SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, NEW_LINK_US, SteadyTime};
 
 use crate::messages::Predecessor;
 
 /// A capture that keeps losing frames, or whose mirror is dark, never becomes whole. It takes over all the same once
 /// the cluster has committed this much of its time.
-const PATIENCE_US: u64 = 60 * SECOND;
+const PATIENCE_US: Micros = Micros::from_secs(60);
 
 pub(super) struct Hold {
     /// The [host](crate::clock::ClockId::host) whose clock stamps this agent's frames.
     host: u64,
     /// The end of the first batch.
-    began_us: Option<u64>,
+    began_us: Option<CaptureTime>,
     /// The start of the first whole batch.
-    first_whole_us: Option<u64>,
+    first_whole_us: Option<CaptureTime>,
     /// The end of the latest batch.
-    captured_us: u64,
+    captured_us: CaptureTime,
     /// The end of the latest time that the buffer lacks.
-    lacks_until_us: u64,
+    lacks_until_us: CaptureTime,
     /// The most that any node has said.
-    committed_us: u64,
+    committed_us: CaptureTime,
     /// For each connected node that has answered, whether it counts on the predecessor.
     answers: BTreeMap<usize, bool>,
     first_answer_at: SteadyTime,
@@ -39,9 +39,9 @@ impl Hold {
             host,
             began_us: None,
             first_whole_us: None,
-            captured_us: 0,
-            lacks_until_us: 0,
-            committed_us: 0,
+            captured_us: CaptureTime::ZERO,
+            lacks_until_us: CaptureTime::ZERO,
+            committed_us: CaptureTime::ZERO,
             answers: BTreeMap::new(),
             first_answer_at: SteadyTime::ZERO,
             has_other_clock: false,
@@ -60,26 +60,28 @@ impl Hold {
     }
 
     /// The buffer lacks packets from before `until_us`.
-    pub fn handle_lack(&mut self, until_us: u64) {
+    pub fn handle_lack(&mut self, until_us: CaptureTime) {
         self.lacks_until_us = self.lacks_until_us.max(until_us);
     }
 
     /// The batches so far were on a wrong clock, and are gone.
     pub fn start_over(&mut self) {
-        (self.began_us, self.first_whole_us, self.captured_us, self.lacks_until_us) = (None, None, 0, 0);
+        (self.began_us, self.first_whole_us) = (None, None);
+        (self.captured_us, self.lacks_until_us) = (CaptureTime::ZERO, CaptureTime::ZERO);
     }
 
     /// From when on the buffer has every packet. `None` unless the latest batch is whole, since a lack may go on in
     /// the open one. The lack before the capture's start always does.
-    pub fn whole_from_us(&self) -> Option<u64> {
+    pub fn whole_from_us(&self) -> Option<CaptureTime> {
         (self.captured_us > self.lacks_until_us).then_some(self.lacks_until_us)
     }
 
     /// From when on it may have run beside a predecessor. One that stopped just before this agent began has closed the
     /// step of that start without all its packets.
-    pub fn beside_from_us(&self) -> u64 {
-        self.first_whole_us
-            .map_or(u64::MAX, |whole_us| if whole_us < self.committed_us { 0 } else { whole_us })
+    pub fn beside_from_us(&self) -> CaptureTime {
+        self.first_whole_us.map_or(CaptureTime::MAX, |whole_us| {
+            if whole_us < self.committed_us { CaptureTime::ZERO } else { whole_us }
+        })
     }
 
     pub fn handle_answer(&mut self, node: usize, predecessor: Predecessor, now: SteadyTime) {

@@ -4,13 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 use crate::messages::{MinuteLosses, TapCounters};
 
-const MINUTE_US: u64 = 60 * SECOND;
 /// A new link is not told of what some node has known for this long, since a leader has written it down by then.
-const RETOLD_US: u64 = 15 * MINUTE_US;
+const RETOLD_US: Micros = MINUTE.times(15);
 
 #[derive(Default)]
 pub(super) struct LossLog {
@@ -32,13 +31,13 @@ struct Entry {
 
 impl LossLog {
     /// Counts packets that were captured at `time_us`.
-    pub fn add(&mut self, time_us: u64, refused: u64, dropped: u64) {
+    pub fn add(&mut self, time_us: CaptureTime, refused: u64, dropped: u64) {
         if refused == 0 && dropped == 0 {
             return;
         }
         (self.refused, self.dropped) = (self.refused + refused, self.dropped.saturating_add(dropped));
         self.latest_change += 1;
-        let minute = time_us / MINUTE_US;
+        let minute = time_us.since_zero() / MINUTE;
         let Entry { losses, change } = self.minutes.entry(minute).or_default();
         *losses = MinuteLosses {
             minute,
@@ -52,7 +51,7 @@ impl LossLog {
     }
 
     /// Counts at `time_us` what `counters` have beyond all that was added. Those packets have no time of their own.
-    pub fn catch_up(&mut self, counters: &TapCounters, time_us: u64) {
+    pub fn catch_up(&mut self, counters: &TapCounters, time_us: CaptureTime) {
         let dropped = counters.dropped.saturating_add(counters.capture_drops.unwrap_or(0));
         self.add(
             time_us,
@@ -63,11 +62,15 @@ impl LossLog {
 
     /// What has changed since a link was last told. `told` is the link's, and `None` for a new one. `committed_us` gives
     /// how far the cluster has come.
-    pub fn news(&mut self, told: &mut Option<u64>, committed_us: impl FnOnce() -> u64) -> Vec<MinuteLosses> {
+    pub fn news(
+        &mut self,
+        told: &mut Option<u64>,
+        committed_us: impl FnOnce() -> CaptureTime,
+    ) -> Vec<MinuteLosses> {
         let (known, first_retold) = match told.replace(self.latest_change) {
             Some(told) if told == self.latest_change => return Vec::new(),
             Some(told) => (told, u64::MAX),
-            None => (self.latest_told, committed_us().saturating_sub(RETOLD_US) / MINUTE_US),
+            None => (self.latest_told, committed_us().saturating_sub(RETOLD_US).since_zero() / MINUTE),
         };
         self.latest_told = self.latest_change;
         let is_news = |entry: &&Entry| entry.change > known || entry.losses.minute >= first_retold;
@@ -79,7 +82,7 @@ impl LossLog {
 mod tests {
     use bytes::Bytes;
     use crosstap_slice::{Batch, Slice};
-    use crosstap_timing::SteadyTime;
+    use crosstap_timing::{SECOND, SteadyTime};
 
     use super::*;
     use crate::ids::ShardId;
@@ -87,22 +90,26 @@ mod tests {
     use crate::spans::Spans;
     use crate::tap_buffer::{Capacity, TapBuffer};
 
+    fn minute(number: u64) -> CaptureTime {
+        CaptureTime::ZERO + number * MINUTE
+    }
+
     fn news(log: &mut LossLog, told: &mut Option<u64>, committed_minute: u64) -> Vec<(u64, u64, u64)> {
-        let news = log.news(told, || committed_minute * MINUTE_US);
+        let news = log.news(told, || minute(committed_minute));
         news.iter().map(|own| (own.minute, own.refused, own.dropped)).collect()
     }
 
     #[test]
     fn a_link_is_told_each_change_and_a_new_one_all_that_is_recent_or_untold() {
         let (mut log, mut link) = (LossLog::default(), None);
-        log.add(MINUTE_US, 3, 0);
+        log.add(minute(1), 3, 0);
         let counters =
             TapCounters { refused: 3, dropped: 2, capture_drops: Some(5), ..TapCounters::default() };
-        log.catch_up(&counters, 50 * MINUTE_US);
+        log.catch_up(&counters, minute(50));
         assert_eq!(news(&mut log, &mut link, 60), [(1, 3, 0), (50, 0, 7)]);
-        log.catch_up(&counters, 51 * MINUTE_US);
+        log.catch_up(&counters, minute(51));
         assert_eq!(news(&mut log, &mut link, 60), []);
-        log.add(50 * MINUTE_US, 1, 0);
+        log.add(minute(50), 1, 0);
         assert_eq!(news(&mut log, &mut link, 60), [(50, 1, 7)]);
         assert_eq!(news(&mut log, &mut None, 60), [(50, 1, 7)]);
     }
@@ -116,7 +123,12 @@ mod tests {
             buffer.counters_mut().capture_drops = Some(second + 1);
             let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
             buffer.push(
-                Batch { from_us: second * SECOND, to_us: (second + 1) * SECOND, slices, ..Batch::default() },
+                Batch {
+                    from_us: CaptureTime::from_secs(second),
+                    to_us: CaptureTime::from_secs(second + 1),
+                    slices,
+                    ..Batch::default()
+                },
                 SteadyTime::ZERO,
             );
         }
@@ -128,22 +140,22 @@ mod tests {
                 ToTap::Welcome {
                     took_over: false,
                     has_predecessor: false,
-                    given_up_us: 0,
+                    given_up_us: CaptureTime::ZERO,
                     was_dark: false,
-                    from_us: 0,
+                    from_us: CaptureTime::ZERO,
                     until_us,
                     nodes,
                     version: 0,
-                    max_lag_us: 0,
+                    max_lag_us: Micros::ZERO,
                 },
                 SteadyTime::ZERO,
             );
             let mut refused = Spans::default();
-            refused.insert(58 * SECOND..63 * SECOND);
+            refused.insert(CaptureTime::from_secs(58)..CaptureTime::from_secs(63));
             let ack = ShardAck {
                 shard: ShardId(0),
                 assigned_version: 1,
-                committed_us: 70 * SECOND,
+                committed_us: CaptureTime::from_secs(70),
                 refused,
                 is_paused: false,
             };

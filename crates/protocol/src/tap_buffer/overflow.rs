@@ -5,14 +5,16 @@
 
 use std::ops::Range;
 
+use crosstap_timing::CaptureTime;
+
 use super::shard_queue::ShardQueue;
 
 /// The highest of the shards that trail at least half as far as the last one.
 ///
 /// In an outage those are all of them. If only some stand still, their backlog must not crowd out the shards that go on.
-pub(super) fn shard_to_give_up(queues: &[ShardQueue], captured_us: Range<u64>) -> Option<usize> {
+pub(super) fn shard_to_give_up(queues: &[ShardQueue], captured_us: Range<CaptureTime>) -> Option<usize> {
     let lag_us =
-        |queue: &ShardQueue| captured_us.end.saturating_sub(queue.committed_us.max(captured_us.start));
+        |queue: &ShardQueue| captured_us.end.saturating_since(queue.committed_us.max(captured_us.start));
     let most_us = queues.iter().filter(|queue| queue.can_drop()).map(lag_us).max()?;
     queues.iter().rposition(|queue| queue.can_drop() && lag_us(queue) >= most_us / 2)
 }
@@ -22,7 +24,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use crosstap_slice::{Batch, Slice};
-    use crosstap_timing::{SECOND, SteadyTime};
+    use crosstap_timing::{CaptureTime, SECOND, SteadyTime};
 
     use crate::ids::ShardId;
     use crate::messages::{Hello, NodeAddress, ShardAck, ToTap};
@@ -38,7 +40,7 @@ mod tests {
         for second in 0..seconds {
             let slice = |(shard, bytes)| Slice { shard, packets: 1, bytes: vec![0; bytes].into() };
             let slices = (0..).zip(slice_bytes).map(slice).collect();
-            let (from_us, to_us) = (second * SECOND, (second + 1) * SECOND);
+            let (from_us, to_us) = (CaptureTime::from_secs(second), CaptureTime::from_secs(second + 1));
             buffer.push(Batch { from_us, to_us, slices, ..Batch::default() }, SteadyTime::ZERO);
             let acks = (0..4).filter(|shard| !stalled.contains(shard)).map(|shard| ShardAck {
                 shard: ShardId(shard),

@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_timing::CaptureTime;
+
 use crate::messages::Tally;
 
 /// The cluster would have to trail by more batches than this for one to be missed. That one then passes for different.
@@ -14,9 +16,9 @@ const OWN_KEPT: usize = 1024;
 /// Each side's packets, by the end of their batch.
 #[derive(Default)]
 pub(super) struct Seam {
-    own: BTreeMap<u64, u64>,
+    own: BTreeMap<CaptureTime, u64>,
     /// Only those that have yet to be compared.
-    predecessors: BTreeMap<u64, u64>,
+    predecessors: BTreeMap<CaptureTime, u64>,
 }
 
 impl Seam {
@@ -32,7 +34,7 @@ impl Seam {
     }
 
     /// The end of the next batch on which the two differ.
-    pub fn poll_mismatch(&mut self) -> Option<u64> {
+    pub fn poll_mismatch(&mut self) -> Option<CaptureTime> {
         let captured_us = *self.own.last_key_value()?.0;
         loop {
             let next = self.predecessors.first_entry().filter(|next| *next.key() <= captured_us)?;

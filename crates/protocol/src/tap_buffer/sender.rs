@@ -1,7 +1,7 @@
 //! Sends one node its shards' slices over one link: it asks for turns, and fills them with data messages.
 
 use crosstap_slice::Grid;
-use crosstap_timing::ROUND_TRIP_US;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, ROUND_TRIP_US};
 
 use super::shard_queue::ShardQueue;
 use crate::ids::ShardId;
@@ -20,7 +20,7 @@ pub(super) struct Sender {
     /// In order.
     shards: Vec<ShardId>,
     /// No shard lacks time before this. It spares each heartbeat of an idle link a walk through the shards' queues.
-    caught_up_us: u64,
+    caught_up_us: CaptureTime,
     /// What it has asked for since its last turn.
     asked: Option<Place>,
     /// Whether the node has said that the turn has to wait.
@@ -28,7 +28,7 @@ pub(super) struct Sender {
     turn: Option<Turn>,
     standing: Turn,
     /// The shortest wait for a turn, apart from the empty one that begins a link.
-    least_wait_us: Option<u64>,
+    least_wait_us: Option<Micros>,
 }
 
 impl Sender {
@@ -37,7 +37,7 @@ impl Sender {
     }
 
     pub fn add(&mut self, shard: ShardId) {
-        self.caught_up_us = 0;
+        self.caught_up_us = CaptureTime::ZERO;
         self.shards.insert(self.shards.partition_point(|&other| other < shard), shard);
     }
 
@@ -53,7 +53,7 @@ impl Sender {
         self.is_waiting = true;
     }
 
-    pub fn handle_turn(&mut self, turn: Turn, waited_us: u64) {
+    pub fn handle_turn(&mut self, turn: Turn, waited_us: Micros) {
         if !turn.is_over() {
             self.least_wait_us = Some(self.least_wait_us.map_or(waited_us, |us| us.min(waited_us)));
         }
@@ -61,8 +61,8 @@ impl Sender {
     }
 
     /// The part of each wait that is put down to distance.
-    pub fn round_trip_us(&self) -> u64 {
-        self.least_wait_us.map_or(0, |us| us.min(ROUND_TRIP_US))
+    pub fn round_trip_us(&self) -> Micros {
+        self.least_wait_us.map_or(Micros::ZERO, |us| us.min(ROUND_TRIP_US))
     }
 
     pub fn handle_standing(&mut self, more: Turn) {
@@ -70,7 +70,7 @@ impl Sender {
     }
 
     /// The start of the oldest step before `until_us` that one of the shards lacks, or else `until_us`.
-    pub fn sent_us(&self, queues: &[ShardQueue], until_us: u64) -> u64 {
+    pub fn sent_us(&self, queues: &[ShardQueue], until_us: CaptureTime) -> CaptureTime {
         self.first_unsent(queues, until_us).map_or(until_us, |(step_start_us, _)| step_start_us)
     }
 
@@ -78,8 +78,8 @@ impl Sender {
     pub fn poll(
         &mut self,
         queues: &mut [ShardQueue],
-        until_us: u64,
-        settled_us: u64,
+        until_us: CaptureTime,
+        settled_us: CaptureTime,
         grid: Grid,
     ) -> Option<ToNode> {
         let turn = self.turn.take();
@@ -99,7 +99,7 @@ impl Sender {
                 return Some(ToNode::Ask(Ask {
                     from,
                     step_bytes,
-                    has_more: grid.floor(until_us - 1) > step_start_us,
+                    has_more: grid.floor(until_us - MICROSECOND) > step_start_us,
                 }));
             }
         }
@@ -113,12 +113,12 @@ impl Sender {
     }
 
     /// The cost of what the shards lack of the step.
-    fn step_bytes(&self, queues: &[ShardQueue], step_start_us: u64) -> u64 {
+    fn step_bytes(&self, queues: &[ShardQueue], step_start_us: CaptureTime) -> u64 {
         let queues = self.shards.iter().map(|shard| &queues[shard.index()]);
         queues.filter(|queue| queue.sent_us == step_start_us).map(ShardQueue::next_cost_bytes).sum()
     }
 
-    fn first_unsent(&self, queues: &[ShardQueue], until_us: u64) -> Option<Place> {
+    fn first_unsent(&self, queues: &[ShardQueue], until_us: CaptureTime) -> Option<Place> {
         if until_us <= self.caught_up_us {
             return None;
         }
@@ -130,8 +130,8 @@ impl Sender {
     fn next_parts(
         &self,
         queues: &mut [ShardQueue],
-        step_start_us: u64,
-        until_us: u64,
+        step_start_us: CaptureTime,
+        until_us: CaptureTime,
         turn: Turn,
     ) -> Vec<Part> {
         let (mut parts, mut bytes, mut cost_bytes) = (Vec::new(), 0, 0);

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_slice::Slice;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::{Ack, AckStatus};
 use crate::ids::ShardId;
@@ -14,7 +15,7 @@ use crate::turn::{QUIET_PART_BYTES, SLICE_OVERHEAD_BYTES};
 #[derive(Default)]
 pub(super) struct ShardQueue {
     /// Slices that wait for an ack, each with the start of its step, oldest first.
-    pub held: VecDeque<(u64, Slice)>,
+    pub held: VecDeque<(CaptureTime, Slice)>,
     pub gaps: Spans,
     /// See [`Gaps::unread`].
     pub unread: Spans,
@@ -26,12 +27,12 @@ pub(super) struct ShardQueue {
     pub last_route: Option<usize>,
     pub assigned_version: u64,
     /// The routed node has been sent all time before this.
-    pub sent_us: u64,
+    pub sent_us: CaptureTime,
     /// Some node may have seen the slices before this, so they cannot be dropped.
-    ever_sent_us: u64,
+    ever_sent_us: CaptureTime,
     /// What that was when the shard was last assigned. An earlier owner may have counted those.
-    sent_earlier_us: u64,
-    pub committed_us: u64,
+    sent_earlier_us: CaptureTime,
+    pub committed_us: CaptureTime,
     refused: Spans,
     /// As its owner last said.
     is_paused: bool,
@@ -42,11 +43,11 @@ pub(super) fn cost_bytes(slice: &Slice) -> u64 {
 }
 
 impl ShardQueue {
-    pub fn hold(&mut self, step_start_us: u64, slice: Slice) {
+    pub fn hold(&mut self, step_start_us: CaptureTime, slice: Slice) {
         self.held.push_back((step_start_us, slice));
     }
 
-    pub fn oldest_us(&self) -> Option<u64> {
+    pub fn oldest_us(&self) -> Option<CaptureTime> {
         self.held.front().map(|&(step_start_us, _)| step_start_us)
     }
 
@@ -66,7 +67,7 @@ impl ShardQueue {
                 self.sent_earlier_us = self.ever_sent_us;
             }
             (self.route, self.last_route) = (Some(node), Some(node));
-            (self.assigned_version, self.sent_us) = (assigned_version, 0);
+            (self.assigned_version, self.sent_us) = (assigned_version, CaptureTime::ZERO);
         }
         if self.route == Some(node) {
             self.is_paused = is_paused;
@@ -80,8 +81,8 @@ impl ShardQueue {
     pub fn pop_acked(
         &mut self,
         has_predecessor: bool,
-        overlap_from_us: u64,
-        step_end_us: impl Fn(u64) -> u64,
+        overlap_from_us: CaptureTime,
+        step_end_us: impl Fn(CaptureTime) -> CaptureTime,
     ) -> Option<Ack> {
         let step_start_us = self.oldest_us().filter(|&step_start_us| step_start_us < self.committed_us)?;
         let is_refused = self.refused.contains(step_start_us);
@@ -92,8 +93,9 @@ impl ShardQueue {
         let ack =
             self.remove(0, if is_refused || has_more { AckStatus::Refused } else { AckStatus::Counted })?;
         // A shard that meets a feed refuses all the time that it has covered, however it did that.
-        let is_before_meeting =
-            is_refused && self.refused.within(0..step_start_us + 1).next() == Some(0..step_start_us + 1);
+        let is_before_meeting = is_refused
+            && self.refused.within(CaptureTime::ZERO..step_start_us + MICROSECOND).next()
+                == Some(CaptureTime::ZERO..step_start_us + MICROSECOND);
         if is_before_meeting && step_start_us >= overlap_from_us {
             return Some(Ack { status: AckStatus::Overlap, ..ack });
         }
@@ -105,7 +107,7 @@ impl ShardQueue {
     }
 
     /// Lets go of the oldest slice whose step starts in `span_us`.
-    pub fn pop_overlap(&mut self, span_us: &Range<u64>) -> Option<Ack> {
+    pub fn pop_overlap(&mut self, span_us: &Range<CaptureTime>) -> Option<Ack> {
         let index = self.index_from(span_us.start);
         self.held.get(index).filter(|(step_start_us, _)| span_us.contains(step_start_us))?;
         if self.is_paused {
@@ -117,9 +119,9 @@ impl ShardQueue {
 
     /// Declares a gap at `from_us`, where the tap begins to count, if a slice from before that is held. Connections
     /// there lack its packets. Acks cannot tell this, since a shard that has lost its state refuses all earlier time too.
-    pub fn mark_refused_start(&mut self, from_us: u64) {
+    pub fn mark_refused_start(&mut self, from_us: CaptureTime) {
         if self.oldest_us().is_some_and(|step_start_us| step_start_us < from_us) {
-            self.gaps.insert(from_us..from_us + 1);
+            self.gaps.insert(from_us..from_us + MICROSECOND);
         }
     }
 
@@ -128,7 +130,7 @@ impl ShardQueue {
     }
 
     /// Drops the oldest slice that was never sent, leaving a gap that reaches to the next one.
-    pub fn drop_oldest_unsent(&mut self, captured_us: u64) -> Option<Ack> {
+    pub fn drop_oldest_unsent(&mut self, captured_us: CaptureTime) -> Option<Ack> {
         let index = self.index_from(self.ever_sent_us);
         let ack = self.remove(index, AckStatus::Dropped)?;
         self.gaps.insert(
@@ -145,7 +147,7 @@ impl ShardQueue {
     }
 
     /// Sends the step at `sent_us`, and the quiet time that follows it.
-    pub fn next_part(&mut self, shard: ShardId, captured_us: u64) -> Part {
+    pub fn next_part(&mut self, shard: ShardId, captured_us: CaptureTime) -> Part {
         let mut unsent = self.held.range(self.index_from(self.sent_us)..).peekable();
         let slice =
             unsent.next_if(|(step_start_us, _)| *step_start_us == self.sent_us).map(|(_, slice)| slice);
@@ -160,7 +162,7 @@ impl ShardQueue {
             covers_us: to_us - self.sent_us,
             gaps: Gaps {
                 missed: gaps,
-                unread: self.unread.clipped(self.sent_us + u64::from(slice.is_some())..to_us),
+                unread: self.unread.clipped(self.sent_us + u64::from(slice.is_some()) * MICROSECOND..to_us),
                 tunnels: self.tunnels.clipped(self.sent_us..to_us),
                 is_withheld: self.is_paused,
             },
@@ -171,7 +173,7 @@ impl ShardQueue {
         part
     }
 
-    fn index_from(&self, time_us: u64) -> usize {
+    fn index_from(&self, time_us: CaptureTime) -> usize {
         self.held.partition_point(|&(step_start_us, _)| step_start_us < time_us)
     }
 

@@ -3,7 +3,7 @@
 //! For some seconds both capture the same packets. Each lets go of those that are the other's to deliver, as *overlap*.
 
 use crosstap_slice::{Batch, Grid};
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
 use super::hold::Hold;
 use super::seam::Seam;
@@ -18,7 +18,10 @@ impl TapBuffer {
     /// Makes this agent a successor, which registers no feed until [`take_over`](Self::take_over). Call it before
     /// anything else. `host` is that of the agent's [`ClockId`](crate::clock::ClockId).
     pub fn hold(&mut self, host: u64) {
-        assert!(self.hello.live && self.captured_us == 0, "only a live feed can hold, and from its start");
+        assert!(
+            self.hello.live && self.captured_us == CaptureTime::ZERO,
+            "only a live feed can hold, and from its start"
+        );
         (self.hold, self.seam, self.is_holding) = (Some(Hold::new(host)), Some(Seam::default()), true);
     }
 
@@ -32,15 +35,16 @@ impl TapBuffer {
     }
 
     /// From when on a successor that no node has welcomed yet has every packet.
-    pub fn holds_from_us(&self) -> Option<u64> {
+    pub fn holds_from_us(&self) -> Option<CaptureTime> {
         self.hold.as_ref()?.whole_from_us()
     }
 
     /// For how long a successor can hold its traffic, at the mean rate of what it holds now. `None` if that is nothing.
-    pub fn can_hold_us(&self) -> Option<u64> {
+    pub fn can_hold_us(&self) -> Option<Micros> {
         let held_us = self.captured_us - self.oldest_us()?;
-        let most_us = u128::from(held_us) * u128::from(self.hold_limit_bytes()) / u128::from(self.held_bytes);
-        Some(most_us.try_into().unwrap_or(u64::MAX))
+        let most_us = u128::from(held_us.as_micros()) * u128::from(self.hold_limit_bytes())
+            / u128::from(self.held_bytes);
+        Some(most_us.try_into().map_or(Micros::MAX, Micros::from_micros))
     }
 
     /// Whether it is time to call [`take_over`](Self::take_over).
@@ -55,13 +59,13 @@ impl TapBuffer {
     }
 
     /// If a successor has replaced this agent, from when on that one has every packet.
-    pub fn replaced_from_us(&self) -> Option<u64> {
+    pub fn replaced_from_us(&self) -> Option<CaptureTime> {
         self.replaced_from_us
     }
 
     /// Lets go of the slices from `from_us` on, which the tap's other agent delivers. Call it only at the agent's end.
-    pub fn leave_to_other_agent(&mut self, from_us: u64) {
-        self.release_overlap(from_us..u64::MAX);
+    pub fn leave_to_other_agent(&mut self, from_us: CaptureTime) {
+        self.release_overlap(from_us..CaptureTime::MAX);
     }
 
     /// Call it before the batch's slices are queued.
@@ -86,32 +90,32 @@ impl TapBuffer {
         {
             let until_us = (oldest_us + self.hello.step_us).min(self.captured_us);
             hold.handle_lack(until_us);
-            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..until_us));
-            self.release_overlap(0..until_us);
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(CaptureTime::ZERO..until_us));
+            self.release_overlap(CaptureTime::ZERO..until_us);
         }
     }
 
     /// A node has welcomed the feed. The shards have had its predecessor's packets from `fed_from_us` on, if it had one.
-    pub(super) fn end_hold(&mut self, fed_from_us: Option<u64>) {
+    pub(super) fn end_hold(&mut self, fed_from_us: Option<CaptureTime>) {
         let Some(hold) = self.hold.take() else { return };
-        self.overlap_from_us = fed_from_us.unwrap_or(u64::MAX).max(hold.beside_from_us());
+        self.overlap_from_us = fed_from_us.unwrap_or(CaptureTime::MAX).max(hold.beside_from_us());
         // Two clocks put many frames into different batches, whose tallies may agree by chance. Each shard changes
         // feeds where the predecessor's slices end, which can be a batch ahead of this agent's.
         if hold.has_other_clock() {
             let present_us = self.captured_us + self.source_delay_us + self.hello.step_us;
             let until_us = Grid::new(self.hello.step_us).ceil(present_us) + self.hello.step_us;
-            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(0..until_us));
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(CaptureTime::ZERO..until_us));
         }
     }
 
     /// Declares a gap at the end of each batch in which the predecessor had other packets.
     pub(super) fn mark_mismatches(&mut self) {
         while let Some(line_us) = self.seam.as_mut().and_then(Seam::poll_mismatch) {
-            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(line_us..line_us + 1));
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(line_us..line_us + MICROSECOND));
         }
     }
 
-    fn release_overlap(&mut self, span_us: std::ops::Range<u64>) {
+    fn release_overlap(&mut self, span_us: std::ops::Range<CaptureTime>) {
         for shard in 0..self.queues.len() {
             while let Some(ack) = self.queues[shard].pop_overlap(&span_us) {
                 self.record_ack(ack);
@@ -119,7 +123,7 @@ impl TapBuffer {
         }
     }
 
-    fn oldest_us(&self) -> Option<u64> {
+    fn oldest_us(&self) -> Option<CaptureTime> {
         self.queues.iter().filter_map(ShardQueue::oldest_us).min()
     }
 

@@ -2,6 +2,7 @@
 
 use crosstap_export::Labels;
 use crosstap_record::{Direction, Record};
+use crosstap_timing::Micros;
 
 use super::tap_names;
 use super::units::{bytes, counted, number, rate};
@@ -85,13 +86,13 @@ impl Way<'_> {
         new_bytes.saturating_add(self.own.gap_bytes.unwrap_or(0))
     }
 
-    fn lasted_us(&self) -> u64 {
-        self.record.last_seen_us.saturating_sub(self.record.first_seen_us)
+    fn lasted_us(&self) -> Micros {
+        self.record.last_seen_us.saturating_since(self.record.first_seen_us)
     }
 
     /// What it sent in an average round trip, if it is a long transfer.
     fn flight_bytes(&self) -> Option<u64> {
-        let round_trips = self.lasted_us() as f64 / f64::from(self.record.rtt_mean_us?.max(1));
+        let round_trips = self.lasted_us().as_micros() as f64 / f64::from(self.record.rtt_mean_us?.max(1));
         let flight_bytes = (self.data_bytes() as f64 / round_trips) as u64;
         (round_trips >= LEAST_ROUND_TRIPS && flight_bytes >= LEAST_WINDOW_BYTES).then_some(flight_bytes)
     }
@@ -101,7 +102,7 @@ impl Way<'_> {
         let data = self.data_bytes();
         match (data, self.lasted_us()) {
             (0, _) => format!("{packets} without data."),
-            (_, 0) => format!("{} in {packets}.", bytes(data)),
+            (_, Micros::ZERO) => format!("{} in {packets}.", bytes(data)),
             (_, time_us) => format!("{} in {packets}, at {} on average.", bytes(data), rate(data, time_us)),
         }
     }

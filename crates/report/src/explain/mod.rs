@@ -8,7 +8,7 @@ use std::fmt;
 use crosstap_export::Labels;
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Record};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, SECOND};
 
 use self::direction::Way;
 use self::units::{listed, time};
@@ -71,13 +71,13 @@ fn tap_names(taps: &[TapId], labels: &Labels) -> String {
     listed(&Vec::from_iter(labels.sorted_by_name(taps).into_iter().map(|tap| labels.tap_name(tap))))
 }
 
-fn moment(time_us: u64) -> String {
-    Value::Time((time_us - time_us % SECOND) as i64).for_table().replace('T', " ").replace('Z', " UTC")
+fn moment(time_us: CaptureTime) -> String {
+    Value::Time(time_us.floor(SECOND)).for_table().replace('T', " ").replace('Z', " UTC")
 }
 
 /// How it began and ended.
 fn course(record: &Record, is_held: bool) -> Vec<String> {
-    let lasted = time(record.last_seen_us.saturating_sub(record.first_seen_us));
+    let lasted = time(record.last_seen_us.saturating_since(record.first_seen_us).as_micros());
     let beginning = match (record.resumed_from_us, record.handshake) {
         (Some(since_us), _) => {
             &format!("It began at {}, and these figures are only of a later part.", moment(since_us))

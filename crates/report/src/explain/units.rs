@@ -1,5 +1,7 @@
 //! Amounts as people say them.
 
+use crosstap_timing::Micros;
+
 /// Such as "1 packet" or "1,200 packets".
 pub fn counted(count: impl Into<u64>, noun: &str) -> String {
     let count = count.into();
@@ -17,8 +19,8 @@ pub fn bytes(count: u64) -> String {
     scaled(count as f64, &["B", "kB", "MB", "GB", "TB"])
 }
 
-pub fn rate(bytes: u64, time_us: u64) -> String {
-    scaled(bytes as f64 * 8e6 / time_us as f64, &["bit/s", "kbit/s", "Mbit/s", "Gbit/s"])
+pub fn rate(bytes: u64, time_us: Micros) -> String {
+    scaled(bytes as f64 * 8e6 / time_us.as_micros() as f64, &["bit/s", "kbit/s", "Mbit/s", "Gbit/s"])
 }
 
 pub fn time(time_us: impl Into<u64>) -> String {

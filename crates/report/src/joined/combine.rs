@@ -4,6 +4,7 @@
 use std::cmp::Reverse;
 
 use crosstap_record::{Direction, Outcome, PartialReasons, Path, Record, Taps};
+use crosstap_timing::CaptureTime;
 
 /// One connection as a single record. `pieces` are in time order, have the same roles, and are at least one.
 pub fn combine(pieces: &[Record]) -> Record {
@@ -22,7 +23,7 @@ pub fn combine(pieces: &[Record]) -> Record {
         roles_guessed: first.roles_guessed,
         client_isn: each().find_map(|piece| piece.client_isn),
         first_seen_us: first.first_seen_us,
-        last_seen_us: each().map(|piece| piece.last_seen_us).fold(0, u64::max),
+        last_seen_us: each().map(|piece| piece.last_seen_us).fold(CaptureTime::ZERO, CaptureTime::max),
         handshake,
         ending: last.ending,
         path,

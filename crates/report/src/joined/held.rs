@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use crosstap_export::Labels;
 use crosstap_packet::TapId;
 use crosstap_record::Record;
+use crosstap_timing::CaptureTime;
 
 use super::version_1;
 
@@ -16,13 +17,13 @@ pub struct Piece {
     pub is_version_1: bool,
     /// What the pieces of a connection have in common: its family is its endpoints and this beginning. Version 1 does
     /// not say, so all connections of a key that may have begun there are one family.
-    pub began_us: Option<u64>,
+    pub began_us: Option<CaptureTime>,
     /// Its family's.
     pub digest: u64,
 }
 
 impl Piece {
-    pub fn new(record: Record, is_version_1: bool, version_1_reach_us: u64) -> Piece {
+    pub fn new(record: Record, is_version_1: bool, version_1_reach_us: CaptureTime) -> Piece {
         let began_us = Some(began_us(&record)).filter(|&us| !is_version_1 && us >= version_1_reach_us);
         let mut hasher = DefaultHasher::new();
         (began_us, endpoints(&record)).hash(&mut hasher);
@@ -35,7 +36,7 @@ impl Piece {
     }
 }
 
-fn began_us(record: &Record) -> u64 {
+fn began_us(record: &Record) -> CaptureTime {
     record.resumed_from_us.unwrap_or(record.first_seen_us)
 }
 
@@ -47,7 +48,7 @@ pub fn endpoints(record: &Record) -> [SocketAddr; 2] {
 struct Packed {
     digest: u64,
     /// Its family's, or 0.
-    began_us: u64,
+    began_us: CaptureTime,
     bytes: Box<[u8]>,
 }
 
@@ -96,7 +97,7 @@ impl Held {
         self.scratch.clear();
         postcard::to_io(&(&piece.record, piece.is_version_1, piece.began_us), &mut self.scratch)
             .expect("memory takes any record");
-        let began_us = piece.began_us.unwrap_or(0);
+        let began_us = piece.began_us.unwrap_or(CaptureTime::ZERO);
         self.pieces.push(Packed { digest: piece.digest, began_us, bytes: self.scratch[..].into() });
     }
 

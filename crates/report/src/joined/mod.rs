@@ -17,6 +17,7 @@ use crosstap_export::columns::Vocabulary;
 use crosstap_export::{FormatError, Labels, Problem};
 use crosstap_record::Record;
 use crosstap_sink::SinkError;
+use crosstap_timing::{CaptureTime, Micros};
 use futures::TryStreamExt;
 use held::{Held, Piece};
 pub use open::OpenPieces;
@@ -55,7 +56,7 @@ pub async fn find_connections(
     each: impl FnMut(Joined) -> ControlFlow<()>,
 ) -> Result<Vec<Problem>, ReportError> {
     filter.check()?;
-    let margin_us = u64::try_from(limits.margin.as_micros()).unwrap_or(u64::MAX);
+    let margin_us = u64::try_from(limits.margin.as_micros()).map_or(Micros::MAX, Micros::from_micros);
     let last_seen = filter.last_seen(margin_us);
     let mut reader = Reader {
         store,
@@ -124,7 +125,7 @@ struct Reader<'a> {
     store: &'a dyn RecordStore,
     /// Its range is of `last_seen`.
     filter: RecordFilter,
-    version_1_reach_us: u64,
+    version_1_reach_us: CaptureTime,
     /// Covers all that has been read.
     read: TimeRange,
     problems: Vec<Problem>,
@@ -143,15 +144,15 @@ impl Reader<'_> {
         &mut self,
         held: &mut Held,
         most: usize,
-        margin_us: u64,
+        margin_us: Micros,
     ) -> Result<(), SinkError> {
         let TimeRange { from_us, to_us } = self.filter.time;
         let hold_if = |wanted| if wanted { Choice::Hold } else { Choice::Skip };
         // The earliest beginning of a connection with a piece before the range, and of any. No ending rules a later
         // piece out: a FIN that only its ACK proved may come again.
-        let (mut resumed_us, mut open_us) = (u64::MAX, u64::MAX);
+        let (mut resumed_us, mut open_us) = (CaptureTime::MAX, CaptureTime::MAX);
         self.scan(self.filter.time, held, most, |piece, _, _| {
-            let began_us = piece.began_us.unwrap_or(0);
+            let began_us = piece.began_us.unwrap_or(CaptureTime::ZERO);
             if !piece.is_first() {
                 resumed_us = resumed_us.min(began_us);
             }

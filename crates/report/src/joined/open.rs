@@ -8,6 +8,7 @@ use crosstap_export::{Labels, Problem};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_sink::{Sink, SinkError, Source, audit};
+use crosstap_timing::CaptureTime;
 use tokio::time::timeout;
 
 use super::held::{Held, Piece, endpoints};
@@ -59,7 +60,7 @@ impl OpenPieces {
                 )]
             }
         };
-        later.into_iter().for_each(|record| held.add(Piece::new(record, false, 0), &tap_ids));
+        later.into_iter().for_each(|record| held.add(Piece::new(record, false, CaptureTime::ZERO), &tap_ids));
         let mut output = Output::new(filter, each);
         let mut connections = held.take_connections().chain(first.into_iter().map(|record| vec![record]));
         _ = connections.try_for_each(|pieces| output.offer(&pieces, &held.labels));
@@ -88,7 +89,7 @@ async fn hold_earlier(
     let mut reader = Reader {
         store: sink,
         filter: filter.clone(),
-        version_1_reach_us: 0,
+        version_1_reach_us: CaptureTime::ZERO,
         read: time,
         problems: Vec::new(),
     };

@@ -4,21 +4,22 @@ use std::collections::BTreeSet;
 use std::mem::swap;
 use std::ops::Range;
 
-use crosstap_export::layout::{LONG_RECORDS, MINUTE_US, RECORDS, RecordPath, minute_folder};
+use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, minute_folder, minute_start};
 use crosstap_record::{Handshake, Record};
 use crosstap_sink::{MinuteWalk, Order, Sink, SinkError};
+use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 use super::held::Piece;
 
 /// How far a piece's first sequence number may lie from the last one of the piece before it.
 const NEAR_BYTES: u32 = 1 << 20;
 /// The longest silence across the upgrade. Without a limit, every look-up would have to read all of version 1.
-const MAX_SILENCE_US: u64 = 60 * MINUTE_US;
+const MAX_SILENCE_US: Micros = MINUTE.times(60);
 
 /// A connection that began at this time or later continues no record of version 1.
-pub async fn reach_us(sink: &Sink) -> Result<u64, SinkError> {
+pub async fn reach_us(sink: &Sink) -> Result<CaptureTime, SinkError> {
     /// For the files that the search passes over, and that end a little later.
-    const SLACK_US: u64 = 5 * MINUTE_US;
+    const SLACK_US: Micros = MINUTE.times(5);
     let mut ends = Vec::new();
     for root in [RECORDS, LONG_RECORDS] {
         // Its files are the oldest, so bisection finds the last of them.
@@ -32,7 +33,7 @@ pub async fn reach_us(sink: &Sink) -> Result<u64, SinkError> {
         // The minute of the upgrade has files of both releases, in any order.
         ends.extend(first_if_old(sink, root, minutes.start..u64::MAX, usize::MAX).await?.map(|(_, end)| end));
     }
-    Ok(ends.into_iter().max().map_or(0, |end| end * MINUTE_US + SLACK_US + MAX_SILENCE_US))
+    Ok(ends.into_iter().max().map_or(CaptureTime::ZERO, |end| minute_start(end) + SLACK_US + MAX_SILENCE_US))
 }
 
 /// The first of these minutes that has a readable file, if one of its first `writers` wrote version 1, and where

@@ -3,6 +3,7 @@
 use std::io::{self, Write};
 
 use crosstap_record::{Ending, Record};
+use crosstap_timing::CaptureTime;
 
 use super::line::Line;
 use super::{Format, RowPrinter, Value};
@@ -155,7 +156,9 @@ impl Visitor for Collect<'_> {
             Cell::Address(address) => Value::Text(address.to_string()),
             Cell::Flag(flag) => flag.map_or(Value::Null, Value::Flag),
             Cell::Number(number) => number.map_or(Value::Null, Value::Number),
-            Cell::Time(time_us) => time_us.map_or(Value::Null, Value::Time),
+            Cell::Time(time_us) => {
+                time_us.map_or(Value::Null, |us| Value::Time(CaptureTime::from_micros(us.cast_unsigned())))
+            }
             Cell::Word(vocabulary, word) => {
                 word.map_or(Value::Null, |word| Value::Text(vocabulary.word(word, self.labels).to_owned()))
             }

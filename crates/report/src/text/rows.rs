@@ -2,6 +2,7 @@
 
 use std::io::{self, Write};
 
+use crosstap_timing::CaptureTime;
 use serde::{Serialize, Serializer};
 
 use super::line::{CellEnd, Line, time_text};
@@ -30,14 +31,14 @@ pub enum Value {
     Decimal(f64),
     /// Microseconds since the Unix epoch.
     #[serde(serialize_with = "serialize_time")]
-    Time(i64),
+    Time(CaptureTime),
     Text(String),
     List(Vec<String>),
 }
 
-fn serialize_time<S: Serializer>(time_us: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+fn serialize_time<S: Serializer>(time_us: &CaptureTime, serializer: S) -> Result<S::Ok, S::Error> {
     let mut text = Vec::new();
-    time_text(&mut text, *time_us);
+    time_text(&mut text, time_us.as_micros().cast_signed());
     serializer.serialize_str(&String::from_utf8_lossy(&text))
 }
 

@@ -1,26 +1,26 @@
 //! Long reports give the same answers from digests as from the minutes' own files.
 
 use clap::ValueEnum;
-use crosstap_export::layout::{MINUTE_US, abandoned_path, minute_of};
+use crosstap_export::layout::{abandoned_path, minute_of};
 use crosstap_export::summary::{Drops, PausedShard, drops_file};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
 use crosstap_report::{Kind, Table, report};
 use crosstap_sink::{Digester, digest_all};
 use crosstap_testkit::PushWhole;
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, MINUTE, SECOND};
 
 use crate::fixture::{Fixture, options};
 
 /// Friday, 2027-01-15 08:00.
-const START_US: u64 = 1_800_000_000 * SECOND;
+const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 /// Traffic from 08:00 to 08:35 and from 12:00 to 12:05. Tap 2 is missing from 08:08 to 08:13, and the link from tap 0 to
 /// tap 1 is dead from 08:17 to 08:23. A shard is paused from 08:15 to 08:28.
 async fn morning() -> Fixture {
     let fixture = Fixture::empty();
     for (minute, records) in (0..35).chain(240..245).zip(fixture.records.chunks(100)) {
-        let (time_us, mut exporter) = (START_US + minute * MINUTE_US, Exporter::new(fixture.labels.clone()));
+        let (time_us, mut exporter) = (START_US + minute * MINUTE, Exporter::new(fixture.labels.clone()));
         for (record, turn) in records.iter().zip(0..) {
             let last_seen_us = time_us + turn % 60 * SECOND;
             let record = &Record { first_seen_us: time_us, last_seen_us, ..record.clone() };
@@ -34,21 +34,21 @@ async fn morning() -> Fixture {
             exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
         }
         if (8..13).contains(&minute) {
-            exporter.note_gap(2, time_us..time_us + MINUTE_US);
+            exporter.note_gap(2, time_us..time_us + MINUTE);
         }
         if (15..28).contains(&minute) {
-            exporter.note_pause(PausedShard { shard: 3, of: 4 }, time_us..time_us + MINUTE_US);
+            exporter.note_pause(PausedShard { shard: 3, of: 4 }, time_us..time_us + MINUTE);
         }
         let tap = [TapHealth {
             tap: "dc3-tap01".into(),
             site: "dc3".into(),
-            lag_us: Some(minute * 7 % 31 * 1000),
-            gap_us: (minute.clamp(7, 12) - 7) * MINUTE_US,
+            lag_us: Some(minute * 7 % 31 * MILLISECOND),
+            gap_us: (minute.clamp(7, 12) - 7) * MINUTE,
             ..TapHealth::default()
         }];
         let drops = [(1, Drops { refused: minute, dropped: 2, is_told: true })].into();
         let mut files = seal(&format!("n1-0-1-{minute}"), vec![exporter.cut()]);
-        files.push(health_file("sample", time_us + MINUTE_US - 1, &tap));
+        files.push(health_file("sample", time_us + MINUTE - MICROSECOND, &tap));
         files.push(drops_file("drops", minute_of(time_us), [(&tap[0], &drops)]));
         fixture.publish(&files).await;
     }

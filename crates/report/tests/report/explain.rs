@@ -4,6 +4,7 @@ use crosstap_export::{Labels, PrefixGroups};
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record};
 use crosstap_report::{Explanation, RecordFilter, parse_time};
 use crosstap_testkit::RecordMaker;
+use crosstap_timing::SECOND;
 
 use crate::fixture::options;
 
@@ -24,7 +25,7 @@ fn download() -> Record {
         client: "[2001:db8::7]:50000".parse().unwrap(),
         server: "[2001:db8:f::1]:443".parse().unwrap(),
         first_seen_us,
-        last_seen_us: first_seen_us + 4_000_000,
+        last_seen_us: first_seen_us + 4 * SECOND,
         handshake: Handshake::Complete,
         ending: Ending::Idle,
         path: Path::Symmetric,

@@ -9,6 +9,7 @@ use crosstap_report::text::Format;
 use crosstap_report::{Kind, Query, report};
 use crosstap_sink::Sink;
 use crosstap_testkit::{PushWhole, RecordMaker};
+use crosstap_timing::MILLISECOND;
 use tempfile::TempDir;
 
 pub const TAPS: u16 = 12;
@@ -26,7 +27,8 @@ pub struct Fixture {
 impl Fixture {
     pub fn empty() -> Fixture {
         let mut maker = RecordMaker::new(3, TAPS);
-        (maker.spacing_us, maker.unanswered, maker.with_data, maker.partial) = (40_000, 0.4, 0.6, 0.05);
+        (maker.spacing_us, maker.unanswered, maker.with_data, maker.partial) =
+            (40 * MILLISECOND, 0.4, 0.6, 0.05);
         let labels = Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::parse(GROUPS).unwrap()));
         let dir = tempfile::tempdir().unwrap();
         std::fs::create_dir(dir.path().join("nodes")).unwrap();

@@ -6,11 +6,10 @@ use std::time::Duration;
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record};
 use crosstap_report::text::{Format, RecordPrinter, Value as Cell};
 use crosstap_report::{JoinLimits, Joined, find_connections};
+use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, options};
-
-const SECOND: u64 = 1_000_000;
 
 /// The fixture's records, of which over half are now pieces of the same endpoints, with anything in their columns.
 pub async fn sink_with_pieces() -> Fixture {
@@ -73,7 +72,7 @@ pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) ->
 /// One connection whose SYN went unanswered at 08:00, that carried data at 08:02 and was closed at 08:04.
 async fn three_pieces() -> Fixture {
     let mut fixture = Fixture::empty();
-    let at = |minute: u64| 1_800_000_000 * SECOND + minute * 60 * SECOND;
+    let at = |minute: u64| CaptureTime::from_secs(1_800_000_000) + minute * MINUTE;
     let is_lone_syn =
         |record: &&Record| record.handshake == Handshake::Unanswered && record.partial_reasons.is_empty();
     let mut first = fixture.records.iter().find(is_lone_syn).unwrap().clone();
@@ -133,7 +132,7 @@ async fn a_piece_after_the_range_is_found_though_the_one_before_ended_as_closed(
         is_whole && record.ending == Ending::Fin && !record.c2s.taps.is_empty() && !record.s2c.taps.is_empty()
     };
     let mut first = fixture.records.iter().find(is_closed).unwrap().clone();
-    let start_us = 1_800_000_000 * SECOND;
+    let start_us = CaptureTime::from_secs(1_800_000_000);
     (first.first_seen_us, first.last_seen_us) = (start_us, start_us + SECOND);
     let mut again =
         Record { handshake: Handshake::Midstream, resumed_from_us: Some(start_us), ..first.clone() };

@@ -1,6 +1,6 @@
 //! What reports say while a tap is missing or retired.
 
-use crosstap_export::layout::{MINUTE_US, SUMMARIES, abandoned_path, minute_folder, minute_of};
+use crosstap_export::layout::{SUMMARIES, abandoned_path, minute_folder, minute_of, minute_start};
 use crosstap_export::summary::{Wanted, summary_path};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Direction, Handshake, PartialReason, Path, Record};
@@ -8,13 +8,14 @@ use crosstap_report::text::Format;
 use crosstap_report::{Kind, parse_time, report};
 use crosstap_sink::read_minute;
 use crosstap_testkit::PushWhole;
+use crosstap_timing::{CaptureTime, MINUTE};
 use serde_json::{Value, json};
 
 use crate::fixture::{Fixture, options};
 
 const MISSING: u16 = 1;
 
-fn at(time: &str) -> u64 {
+fn at(time: &str) -> CaptureTime {
     parse_time(&format!("2027-01-15 {time}")).unwrap()
 }
 
@@ -216,7 +217,7 @@ async fn a_gap_has_no_end_until_the_cluster_is_past_it() {
     let tap = fixture.labels.tap_name(MISSING);
     let sample = async |time| {
         let health = TapHealth { tap: tap.into(), ..TapHealth::default() };
-        fixture.publish(&[health_file(&format!("n1-{}", at(time)), at(time), &[health])]).await;
+        fixture.publish(&[health_file(&format!("n1-{}", at(time).as_micros()), at(time), &[health])]).await;
     };
     let is_ongoing = async |line| fixture.report(Kind::Gaps, &options(line)).await[0]["ongoing"] == true;
     sample("08:02:58").await;
@@ -323,8 +324,8 @@ async fn a_gap_is_given_from_its_own_start_and_not_from_that_of_the_range() {
         let fixture = Fixture::empty();
         let mut exporter = Exporter::new(fixture.labels.clone());
         exporter.note_gap(MISSING, at("07:59:10")..at("07:59:20"));
-        for start_us in (at("07:59")..at("09:00")).step_by(MINUTE_US as usize) {
-            exporter.note_gap(MISSING, start_us.max(at("07:59:42"))..start_us + MINUTE_US);
+        for start_us in (minute_of(at("07:59"))..minute_of(at("09:00"))).map(minute_start) {
+            exporter.note_gap(MISSING, start_us.max(at("07:59:42"))..start_us + MINUTE);
             fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
             if !has_one_worker {
                 exporter = Exporter::new(fixture.labels.clone());

@@ -1,16 +1,15 @@
 //! What reports, traffic metrics and look-ups say of paused shards.
 
-use crosstap_export::layout::MINUTE_US;
 use crosstap_export::summary::PausedShard;
 use crosstap_export::{Exporter, seal};
 use crosstap_report::text::Format;
 use crosstap_report::{Kind, latest_traffic, pause_notes, report};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 
 use crate::fixture::{Fixture, options};
 
 /// 2027-01-15 08:00.
-const START_US: u64 = 1_800_000_000 * SECOND;
+const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 /// Of four shards, the last is paused from 08:02 until the sink ends at 08:05:36. The third is from 08:02:30 to 08:04.
 async fn paused() -> Fixture {
@@ -54,8 +53,8 @@ async fn a_report_keeps_its_rates_and_says_what_share_they_rest_on() {
 
 #[tokio::test]
 async fn the_traffic_metrics_have_the_share_of_their_minute() {
-    let traffic = latest_traffic(&paused().await.sink, START_US + 60 * MINUTE_US).await.unwrap().unwrap();
-    assert_eq!((traffic.end_us, traffic.sampled_ratio), (START_US + 6 * MINUTE_US, 0.75));
+    let traffic = latest_traffic(&paused().await.sink, START_US + 60 * MINUTE).await.unwrap().unwrap();
+    assert_eq!((traffic.end_us, traffic.sampled_ratio), (START_US + 6 * MINUTE, 0.75));
 }
 
 #[tokio::test]

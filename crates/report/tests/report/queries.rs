@@ -7,6 +7,7 @@ use crosstap_record::{Direction, Handshake, PartialScope, Record};
 use crosstap_report::JoinLimits;
 use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_testkit::{DuckDb, PushWhole, RecordMaker, find_program};
+use crosstap_timing::MICROSECOND;
 use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
@@ -98,7 +99,8 @@ async fn the_views_count_a_connection_once_while_its_later_piece_arrives() {
         let writer = scope.spawn(|| {
             let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
             for (number, first) in first_pieces.iter().enumerate() {
-                let (resumed_from_us, time_us) = (Some(first.first_seen_us), first.last_seen_us + 1);
+                let (resumed_from_us, time_us) =
+                    (Some(first.first_seen_us), first.last_seen_us + MICROSECOND);
                 let later = Record {
                     resumed_from_us,
                     first_seen_us: time_us,
@@ -150,8 +152,8 @@ async fn the_ready_queries_answer_alike_where_all_that_can_be_null_is() {
     // The same again, from servers of which nothing else is known.
     for record in &mut fixture.records {
         record.server.set_port(1);
-        record.first_seen_us -= 1;
-        record.resumed_from_us = record.resumed_from_us.map(|began_us| began_us - 1);
+        record.first_seen_us -= MICROSECOND;
+        record.resumed_from_us = record.resumed_from_us.map(|began_us| began_us - MICROSECOND);
         (record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us, record.rtt_taps) =
             (None, None, None, None);
         for direction in [&mut record.c2s, &mut record.s2c] {

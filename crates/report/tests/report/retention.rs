@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_export::layout::{DAY_MINUTES, MINUTE_US, RECORDS, SUMMARIES, minute_folder};
+use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, minute_start};
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_report::{Kind, RecordFilter, find_records, report};
@@ -25,7 +25,7 @@ fn commit(minutes: Range<u64>, gap: Range<u64>) -> Vec<ExportFile> {
     let maker = RecordMaker::new(1, 3);
     let mut exporter =
         Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
-    let time_us = |minute| (START + minute) * MINUTE_US;
+    let time_us = |minute| minute_start(START + minute);
     for (time_us, record) in minutes.clone().map(time_us).zip(maker) {
         exporter.push_whole(&Record { first_seen_us: time_us, last_seen_us: time_us, ..record });
     }

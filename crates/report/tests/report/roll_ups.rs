@@ -1,5 +1,5 @@
 use crosstap_export::health_file;
-use crosstap_export::layout::{MINUTE_US, minute_of};
+use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_report::{Kind, Query, RecordFilter, find_records, report};
 use crosstap_sink::{Order, Sink, roll_up, roll_up_before};
 use crosstap_testkit::S3Server;
@@ -83,7 +83,7 @@ async fn minutes_from_the_future_do_not_stop_the_roll_ups_of_the_present() {
     let fixture = Fixture::full().await;
     let present = minute_of(fixture.records.last().unwrap().last_seen_us);
     let future: Vec<_> =
-        (100..104).map(|ahead| health_file("n1", (present + ahead) * MINUTE_US, &[])).collect();
+        (100..104).map(|ahead| health_file("n1", minute_start(present + ahead), &[])).collect();
     fixture.publish(&future).await;
     assert_eq!(roll_up_before(&fixture.sink, present + 1, |_, _| true).await.unwrap(), 6);
 }

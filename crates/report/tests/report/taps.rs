@@ -4,6 +4,7 @@ use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
 use crosstap_report::{Kind, Query, parse_time, report};
 use crosstap_sink::roll_up;
 use crosstap_testkit::{PushWhole, RecordMaker};
+use crosstap_timing::{CaptureTime, HOUR, MICROSECOND, MILLISECOND, Micros, SECOND};
 use serde_json::json;
 
 use crate::fixture::{Fixture, TAPS, options};
@@ -20,7 +21,7 @@ async fn a_wrong_clock_stands_out_from_its_peers() {
     }
 }
 
-fn at(time: &str) -> u64 {
+fn at(time: &str) -> CaptureTime {
     parse_time(&format!("2027-01-15 {time}")).unwrap()
 }
 
@@ -29,19 +30,27 @@ async fn publish_old(fixture: &Fixture, tap: &str, sample: HealthSample) {
     let mut summary = Summary::default();
     let tap = summary.names.id(tap);
     summary.tables.health.row((tap, NO_NAME)).push(sample);
-    let name = format!("n1-{}-{}", sample.time_us, summary.names.get(tap).unwrap());
+    let name = format!("n1-{}-{}", sample.time_us.as_micros(), summary.names.get(tap).unwrap());
     fixture.publish(&[summary.health_file(&name, minute_of(sample.time_us))]).await;
 }
 
-fn totals(time: &str, total: u64, lag_us: Option<u64>) -> HealthSample {
-    HealthSample { time_us: at(time), gap_us: total * 1000, refused: Some(0), dropped: Some(total), lag_us }
+fn totals(time: &str, total: u64, lag_us: Option<Micros>) -> HealthSample {
+    HealthSample {
+        time_us: at(time),
+        gap_us: total * MILLISECOND,
+        refused: Some(0),
+        dropped: Some(total),
+        lag_us,
+    }
 }
 
 /// What a leader knows of tap `a`'s feed in a minute: its refusals, and its drops if it tells them.
 async fn publish_drops(fixture: &Fixture, time: &str, feed: u64, refused: u64, dropped: Option<u64>) {
     let tap = TapHealth { tap: "a".into(), ..TapHealth::default() };
     let drops = [(feed, Drops { refused, dropped: dropped.unwrap_or(0), is_told: dropped.is_some() })].into();
-    fixture.publish(&[drops_file(&format!("n-{}", at(time)), minute_of(at(time)), [(&tap, &drops)])]).await;
+    fixture
+        .publish(&[drops_file(&format!("n-{}", at(time).as_micros()), minute_of(at(time)), [(&tap, &drops)])])
+        .await;
 }
 
 async fn refused_and_dropped(fixture: &Fixture, line: &str) -> serde_json::Value {
@@ -76,8 +85,13 @@ async fn drops_are_the_highest_count_of_each_feed_and_minute_however_often_they_
 async fn a_range_across_the_upgrade_adds_the_old_totals_rise_to_the_stored_drops() {
     let fixture = Fixture::empty();
     publish_old(&fixture, "a", totals("08:00", 3, None)).await;
-    publish_old(&fixture, "a", totals("08:00:50", 7, Some(0))).await;
-    let sample = TapHealth { tap: "a".into(), gap_us: 7000, lag_us: Some(0), ..TapHealth::default() };
+    publish_old(&fixture, "a", totals("08:00:50", 7, Some(Micros::ZERO))).await;
+    let sample = TapHealth {
+        tap: "a".into(),
+        gap_us: 7 * MILLISECOND,
+        lag_us: Some(Micros::ZERO),
+        ..TapHealth::default()
+    };
     fixture.publish(&[health_file("n", at("08:01:10"), &[sample])]).await;
     publish_drops(&fixture, "08:01:10", 1, 1, Some(20)).await;
     assert_eq!(refused_and_dropped(&fixture, "").await, json!([1, 24]));
@@ -96,7 +110,10 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
         ("08:01:50", 19, 0),
         ("08:02:00", 23, 0),
     ] {
-        let sample = HealthSample { gap_us: total * 2000, ..totals(time, total, Some(lag_ms * 1000)) };
+        let sample = HealthSample {
+            gap_us: total * 2 * MILLISECOND,
+            ..totals(time, total, Some(lag_ms * MILLISECOND))
+        };
         publish_old(&fixture, "quiet", sample).await;
         // A new leader has not heard from the agent yet.
         let unheard = TapHealth {
@@ -105,7 +122,13 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
             gap_us: sample.gap_us,
             ..TapHealth::default()
         };
-        fixture.publish(&[health_file(&format!("n2-{}", at(time)), at(time) + 1, &[unheard])]).await;
+        fixture
+            .publish(&[health_file(
+                &format!("n2-{}", at(time).as_micros()),
+                at(time) + MICROSECOND,
+                &[unheard],
+            )])
+            .await;
     }
     roll_up(&fixture.sink).await.unwrap();
     for (line, expected) in [
@@ -143,8 +166,8 @@ async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
         let row = &fixture.report(Kind::Taps, &options("")).await[0];
         json!([row["feed_gap_ms"], row["dropped"]])
     };
-    assert_eq!(gained_after("00:00:08", 500, Some(0)).await, json!([null, null]));
-    assert_eq!(gained_after("00:00:18", 503, Some(0)).await, json!([null, null]));
+    assert_eq!(gained_after("00:00:08", 500, Some(Micros::ZERO)).await, json!([null, null]));
+    assert_eq!(gained_after("00:00:18", 503, Some(Micros::ZERO)).await, json!([null, null]));
     assert_eq!(gained_after("00:00:00", 499, None).await, json!([4, 4]), "the minute's opening sample");
 }
 
@@ -152,7 +175,8 @@ async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
 async fn drops_are_null_while_a_pipe_does_not_tell_them() {
     let (old, new) = (Fixture::empty(), Fixture::empty());
     let shown_after = async |time: &str, refused: Option<u64>, dropped| {
-        publish_old(&old, "a", HealthSample { refused, dropped, ..totals(time, 0, Some(0)) }).await;
+        publish_old(&old, "a", HealthSample { refused, dropped, ..totals(time, 0, Some(Micros::ZERO)) })
+            .await;
         if let Some(refused) = refused {
             publish_drops(&new, time, 1, refused, dropped).await;
         }
@@ -170,7 +194,7 @@ async fn drops_are_null_while_a_pipe_does_not_tell_them() {
 async fn sampled(samples: &[(&str, u64)]) -> Fixture {
     let fixture = Fixture::empty();
     for &(time, total) in samples {
-        publish_old(&fixture, "a", totals(time, total, Some(0))).await;
+        publish_old(&fixture, "a", totals(time, total, Some(Micros::ZERO))).await;
     }
     fixture
 }
@@ -204,20 +228,20 @@ async fn a_later_run_leaves_a_finished_ones_totals_as_they_were() {
 async fn gaps_by_minute(gaps_ms: &[(u64, u64)], sampled_s: &[u64]) -> [u64; 4] {
     let (fixture, start_us) = (Fixture::empty(), parse_time("2027-01-15 08:00").unwrap());
     let mut exporter = Exporter::new(fixture.labels.clone());
-    gaps_ms.iter().for_each(|(from, to)| exporter.note_gap(0, start_us + from * 1000..start_us + to * 1000));
+    gaps_ms.iter().for_each(|&(from, to)| {
+        exporter.note_gap(0, start_us + from * MILLISECOND..start_us + to * MILLISECOND)
+    });
     fixture.publish(&seal("n1", vec![exporter.cut()])).await;
-    let mut gap_us = 0;
+    let mut gap_us = Micros::ZERO;
     for &second in sampled_s {
         let is_opening = second % 60 == 0;
         if !is_opening {
-            gap_us =
-                gaps_ms.iter().map(|&(from, to)| (second * 1000).clamp(from, to) - from).sum::<u64>() * 1000;
+            gap_us = gaps_ms.iter().map(|&(from, to)| (second * 1000).clamp(from, to) - from).sum::<u64>()
+                * MILLISECOND;
         }
-        let (tap, lag_us) = (fixture.labels.tap_name(0).to_owned(), (!is_opening).then_some(0));
+        let (tap, lag_us) = (fixture.labels.tap_name(0).to_owned(), (!is_opening).then_some(Micros::ZERO));
         let health = TapHealth { tap, gap_us, lag_us, ..TapHealth::default() };
-        fixture
-            .publish(&[health_file(&format!("n1-{second}"), start_us + second * 1_000_000, &[health])])
-            .await;
+        fixture.publish(&[health_file(&format!("n1-{second}"), start_us + second * SECOND, &[health])]).await;
     }
     let mut totals = [0; 4];
     for (total, (from, to)) in totals.iter_mut().zip([(0, 1), (1, 2), (2, 3), (0, 3)]) {
@@ -267,7 +291,7 @@ async fn a_total_that_falls_is_null_unless_a_new_cluster_began() {
 
 #[test]
 fn times_are_read_in_their_usual_forms() {
-    let noon_us = 1_800_014_400_000_000;
+    let noon_us = CaptureTime::from_secs(1_800_014_400);
     for text in [
         "2027-01-15T12:00:00Z",
         "2027-01-15 12:00",
@@ -277,8 +301,8 @@ fn times_are_read_in_their_usual_forms() {
     ] {
         assert_eq!(parse_time(text), Ok(noon_us), "{text}");
     }
-    assert_eq!(parse_time("2027-01-15T12:00:00.25Z"), Ok(noon_us + 250_000));
-    assert_eq!(parse_time("2027-01-15"), Ok(noon_us - 12 * 3_600_000_000));
+    assert_eq!(parse_time("2027-01-15T12:00:00.25Z"), Ok(noon_us + 250 * MILLISECOND));
+    assert_eq!(parse_time("2027-01-15"), Ok(noon_us - 12 * HOUR));
     assert!(parse_time("2h").unwrap() < parse_time("15m").unwrap());
     for text in ["15/01/2027", "1800014400", "1969-12-31", "", "15M", "18446744073709551615s1000ms"] {
         assert!(parse_time(text).is_err(), "{text}");

@@ -2,24 +2,25 @@
 
 use std::sync::Arc;
 
-use crosstap_export::layout::{MINUTE_US, abandoned_path, minute_of};
+use crosstap_export::layout::{abandoned_path, minute_of};
 use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file, seal};
 use crosstap_record::{
     Booking, Direction, Fate, Handshake, LinkBooking, Opening, Output, Passage, Path, Record,
 };
 use crosstap_report::{Kind, Traffic, TrafficRow, latest_traffic, parse_time, report};
 use crosstap_testkit::{PushWhole, RecordMaker};
+use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 
 use crate::fixture::{Fixture, options};
 
-fn at(time: &str) -> u64 {
+fn at(time: &str) -> CaptureTime {
     parse_time(&format!("2027-01-15 {time}")).unwrap()
 }
 
 /// Says that the cluster has come as far as `time`.
 async fn reach(fixture: &Fixture, time: &str) {
     let taps = [TapHealth { tap: "dc1-tap01".into(), site: "dc1".into(), ..TapHealth::default() }];
-    fixture.publish(&[health_file(&format!("n1-{}", at(time)), at(time), &taps)]).await;
+    fixture.publish(&[health_file(&format!("n1-{}", at(time).as_micros()), at(time), &taps)]).await;
 }
 
 async fn traffic(fixture: &Fixture, now: &str) -> Traffic {
@@ -106,7 +107,7 @@ async fn a_link_is_dead_or_alive_only_on_evidence() {
         let mut exporter = Exporter::new(fixture.labels.clone());
         let start_us = at(minute);
         for record in &fixture.records[..20] {
-            let (first_seen_us, last_seen_us) = (start_us + 10_000_000, start_us + 19_000_000);
+            let (first_seen_us, last_seen_us) = (start_us + 10 * SECOND, start_us + 19 * SECOND);
             let record = &Record { first_seen_us, last_seen_us, ..record.clone() };
             let passage = Passage { fate, packets: 5, segments: 5, ..Passage::between(0, 1) };
             let passages = [[passage].into_iter().collect(), Default::default()];
@@ -114,7 +115,7 @@ async fn a_link_is_dead_or_alive_only_on_evidence() {
             exporter.push_whole(record);
         }
         fixture.publish(&seal(name, vec![exporter.cut()])).await;
-        let now_us = start_us + MINUTE_US + 25_000_000;
+        let now_us = start_us + MINUTE + 25 * SECOND;
         let taps = [TapHealth { tap: "dc1-tap01".into(), ..TapHealth::default() }];
         fixture.publish(&[health_file(name, now_us, &taps)]).await;
         let links = latest_traffic(&fixture.sink, now_us).await.unwrap().unwrap().links;

@@ -5,11 +5,13 @@ use std::path::PathBuf;
 use std::time::{Duration, SystemTime};
 
 use crosstap_export::Problem;
+use crosstap_export::layout::minute_of;
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record, RecordBatch};
 use crosstap_report::text::Value;
 use crosstap_report::{Kind, find_records, report};
 use crosstap_sink::{Order, roll_up};
 use crosstap_testkit::PushWhole;
+use crosstap_timing::MINUTE;
 use futures::TryStreamExt;
 
 use crate::fixture::{Fixture, options};
@@ -132,12 +134,12 @@ async fn a_minute_without_records_is_told_from_a_missing_summary_in_a_long_file(
     let mut fixture = Fixture::empty();
     fixture
         .records
-        .retain(|record| record.client.port() % 10 == 0 && record.last_seen_us / 60_000_000 % 60 != 2);
+        .retain(|record| record.client.port() % 10 == 0 && minute_of(record.last_seen_us) % 60 != 2);
     let files = fixture.commits().concat();
     fixture.publish(&files).await;
     assert_eq!(fixture.reported("").await, (fixture.records.len(), vec![]));
     fs::remove_dir_all(fixture.path("summaries/2027-01-15/08/03")).unwrap();
-    let left = fixture.records.iter().filter(|record| record.last_seen_us / 60_000_000 % 60 != 3).count();
+    let left = fixture.records.iter().filter(|record| minute_of(record.last_seen_us) % 60 != 3).count();
     assert_answer(fixture.reported("").await, left, &files[0].path, &["summary is missing", "08:03"]);
 }
 
@@ -201,9 +203,9 @@ async fn a_nodes_file_may_be_on_its_way_or_among_the_first_to_expire() {
 #[tokio::test]
 async fn a_summary_of_a_minute_without_records_is_no_problem_but_its_loss_is() {
     let fixture = Fixture::full().await;
-    let record = fixture.records.iter().find(|record| record.last_seen_us / 60_000_000 % 60 == 2).unwrap();
+    let record = fixture.records.iter().find(|record| minute_of(record.last_seen_us) % 60 == 2).unwrap();
     let booking = |minutes: i64| crosstap_record::Booking {
-        time_us: record.last_seen_us.saturating_add_signed(minutes * 60_000_000),
+        time_us: record.last_seen_us.saturating_add_signed(MINUTE.signed() * minutes),
         ..crosstap_record::Booking::of(record)
     };
     let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());

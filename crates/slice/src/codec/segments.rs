@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use crosstap_packet::{FlowKey, Segment, Side};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::decode::{Decoder, Sink, Stretch};
@@ -13,7 +14,7 @@ use super::{MAX_STEP_US, PIECE_PACKETS};
 
 /// The runs of a slice, IPv4 first. `step` is the grid step that the slice was cut from. Bytes that fail
 /// [`check`](super::check) may give fewer runs or none. A [`StepReader`](crate::StepReader) is much faster.
-pub fn runs(bytes: &[u8], step: Range<u64>) -> impl Iterator<Item = Run<'_>> {
+pub fn runs(bytes: &[u8], step: Range<CaptureTime>) -> impl Iterator<Item = Run<'_>> {
     let (mut runs, mut numbers, step) = (Vec::new(), HashMap::new(), step.into());
     _ = read_entries(bytes, |key, piece| {
         let number = *numbers.entry(key).or_insert(runs.len());
@@ -51,16 +52,16 @@ impl Run<'_> {
 /// The times that a slice's packets may have.
 #[derive(Clone, Copy)]
 pub struct Step {
-    pub start_us: u64,
+    pub start_us: CaptureTime,
     /// Its last microsecond, counted from the start.
     pub last: u32,
 }
 
-impl From<Range<u64>> for Step {
-    fn from(step: Range<u64>) -> Step {
+impl From<Range<CaptureTime>> for Step {
+    fn from(step: Range<CaptureTime>) -> Step {
         Step {
             start_us: step.start,
-            last: step.end.saturating_sub(step.start).clamp(1, MAX_STEP_US) as u32 - 1,
+            last: step.end.saturating_since(step.start).clamp(MICROSECOND, MAX_STEP_US).as_narrow() - 1,
         }
     }
 }

@@ -4,6 +4,7 @@
 //! first field's in the lowest bits. A field is expected to have the value that it had in the lane's previous packet.
 
 use crosstap_packet::{Flags, Marks, Segment, Side};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::bits::low_bits;
 use super::fields::{Class, Field, SAME, ZERO, change, near, number_bits, numbers_bits, value};
@@ -160,18 +161,18 @@ impl Parts {
         );
         Parts {
             shape: [len, seq.wrapping_add(len), ack, window, segment.ip_id.into(), control, hole, block],
-            clocks: [segment.time_us as u32, ts_val, ts_ecr, 0],
+            clocks: [segment.time_us.since_zero().as_narrow(), ts_val, ts_ecr, 0],
         }
     }
 
     #[inline(always)]
-    pub fn segment(&self, sender: Side, step_start_us: u64) -> Segment {
+    pub fn segment(&self, sender: Side, step_start_us: CaptureTime) -> Segment {
         let [len, end, ack, window, ip_id, control, hole, block] = self.shape;
         let [time, ts_val, ts_ecr, _] = self.clocks;
         let marks = Marks((control >> shape::MARKS_SHIFT) as u8);
         let sack_start = hole.wrapping_add(ack * u32::from(marks.any(Marks::SACK)));
         Segment {
-            time_us: step_start_us.wrapping_add(time.into()),
+            time_us: step_start_us.wrapping_add(Micros::from_narrow(time)),
             seq: end.wrapping_sub(len),
             ack,
             ts_val,

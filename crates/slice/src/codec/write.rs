@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytemuck::zeroed_box;
 use bytes::Bytes;
 use crosstap_packet::{Packet, Segment, Side};
+use crosstap_timing::CaptureTime;
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::bits::BitWriter;
@@ -27,8 +28,8 @@ pub struct Encoder {
 
 impl Encoder {
     /// The slice of `packets`, which must be in the step that starts at `step_start_us`, and each key's in time order.
-    pub fn encode(&mut self, packets: &[Packet], step_start_us: u64) -> &[u8] {
-        let fits = |packet: &Packet| packet.segment.time_us.wrapping_sub(step_start_us) < MAX_STEP_US;
+    pub fn encode(&mut self, packets: &[Packet], step_start_us: CaptureTime) -> &[u8] {
+        let fits = |packet: &Packet| packet.segment.time_us.wrapping_since(step_start_us) < MAX_STEP_US;
         assert!(packets.iter().all(fits), "a packet lies outside the longest step");
         self.slice = self.writer.write_sorted(&self.sorter.sort_packets(packets, step_start_us));
         &self.slice
@@ -137,7 +138,7 @@ impl SliceWriter {
             && end - row == 1
         {
             let (own, empty_lanes) = (&sorted.rows[row as usize], (end - a) + (end - b) + (end - c));
-            let segment = own.segment(&sorted.extra(own).0, 0, sender(empty_lanes as usize));
+            let segment = own.segment(&sorted.extra(own).0, CaptureTime::ZERO, sender(empty_lanes as usize));
             write_lone(&mut self.assembler, sorted, run as u32, &segment);
             (run, row) = (run + 1, end);
         }
@@ -232,7 +233,12 @@ impl SliceWriter {
             let packets = (piece.bounds[Sorted::LANES] - piece.bounds[0]) as u16;
             if packets == 1 {
                 let (packet, lane) = (block.packet(piece.bounds[0] as usize), piece.lanes().trailing_zeros());
-                write_lone(&mut self.assembler, sorted, piece.key, &packet.segment(sender(lane as usize), 0));
+                write_lone(
+                    &mut self.assembler,
+                    sorted,
+                    piece.key,
+                    &packet.segment(sender(lane as usize), CaptureTime::ZERO),
+                );
                 continue;
             }
             let room = self.assembler.room(&sorted.keys[piece.key as usize]);
@@ -265,7 +271,11 @@ impl SliceWriter {
 #[inline(always)]
 fn write_lone(assembler: &mut Assembler, sorted: &Sorted, key: u32, segment: &Segment) {
     let bytes = lone::write(assembler.room(&sorted.keys[key as usize]), segment) as u16;
-    assembler.add(sorted.keys, key, Piece { start: 0, bytes, packets: 1, time: segment.time_us as u32 });
+    assembler.add(
+        sorted.keys,
+        key,
+        Piece { start: 0, bytes, packets: 1, time: segment.time_us.since_zero().as_narrow() },
+    );
 }
 
 /// A place among the sorted rows for each lane of a run.

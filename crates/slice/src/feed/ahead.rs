@@ -6,6 +6,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use crosstap_packet::{Frame, Parsed, Parser, Skip, Stations, prefetch_far};
+use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::Feed;
@@ -27,8 +28,8 @@ pub struct Stretch {
     /// Their places among all that were parsed.
     pub frames: Range<usize>,
     /// From the first frame to the last. The packets count their times from its start.
-    pub span_us: RangeInclusive<u64>,
-    longest_pause_us: u64,
+    pub span_us: RangeInclusive<CaptureTime>,
+    longest_pause_us: Micros,
     is_tunnelled: bool,
     /// The other frames hold no TCP.
     packets: Range<usize>,
@@ -62,7 +63,7 @@ impl ParsedAhead {
                 _ => self.stretches.push_mut(Stretch {
                     frames: place..place,
                     span_us: time_us..=time_us,
-                    longest_pause_us: 0,
+                    longest_pause_us: Micros::ZERO,
                     is_tunnelled,
                     packets: packets..packets,
                     stations: Stations::default(),
@@ -72,7 +73,7 @@ impl ParsedAhead {
             stretch.longest_pause_us = stretch.longest_pause_us.max(time_us - last_us);
             (stretch.frames.end, stretch.span_us) = (place + 1, first_us..=time_us);
             if outcome.is_ok() {
-                packet.row.set_time((time_us - first_us) as u32);
+                packet.row.set_time((time_us - first_us).as_narrow());
                 stretch.stations.note(frame.data);
                 packets += 1;
                 stretch.packets.end = packets;
@@ -87,16 +88,16 @@ impl ParsedAhead {
 
 impl Stretch {
     #[inline(always)]
-    fn goes_on_with(&self, place: usize, time_us: u64, is_tunnelled: bool) -> bool {
+    fn goes_on_with(&self, place: usize, time_us: CaptureTime, is_tunnelled: bool) -> bool {
         (place, is_tunnelled) == (self.frames.end, self.is_tunnelled)
             && time_us >= *self.span_us.end()
-            && time_us - self.span_us.start() < WINDOW_US
+            && time_us - *self.span_us.start() < WINDOW_US
     }
 
     /// Whether it follows the last frame that `darkness` knows, and neither ends nor holds a silence worth judging.
     pub(super) fn is_routine(&self, darkness: &Darkness) -> bool {
         darkness.routine().is_some_and(|(last_us, pause_us)| {
-            self.span_us.start().wrapping_sub(last_us).max(self.longest_pause_us) <= pause_us
+            self.span_us.start().wrapping_since(last_us).max(self.longest_pause_us) <= pause_us
         })
     }
 }
@@ -131,7 +132,7 @@ impl<C: Cutter> Feed<C> {
 
     /// The packets lie in the open window, and count their times from `first_us`.
     #[inline(always)]
-    fn accept_all(&mut self, mut packets: &[Parsed], first_us: u64) {
+    fn accept_all(&mut self, mut packets: &[Parsed], first_us: CaptureTime) {
         let step = self.batcher.open_step();
         while !packets.is_empty() {
             let (_, origin_us, places) = step.free_places();
@@ -141,9 +142,9 @@ impl<C: Cutter> Feed<C> {
                 prefetch_far(later);
                 prefetch_far(later.wrapping_byte_add(size_of::<Parsed>() / 2));
                 *place = *packet;
-                place.row.set_time(packet.row.time() + (first_us - origin_us) as u32);
+                place.row.set_time(packet.row.time() + (first_us - origin_us).as_narrow());
             }
-            step.accept_many(some.len(), first_us + u64::from(some[some.len() - 1].row.time()));
+            step.accept_many(some.len(), first_us + Micros::from_narrow(some[some.len() - 1].row.time()));
             packets = rest;
         }
     }

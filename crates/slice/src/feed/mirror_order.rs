@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_packet::{Erspan, MirrorSession, Parsed};
-use crosstap_timing::MILLISECOND;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use super::switch_clock::{Reading, SwitchClock};
 
 /// How long a frame waits at least. One that was delayed by more cannot be put back.
-const HOLD_US: u64 = 500 * MILLISECOND;
+const HOLD_US: Micros = Micros::from_millis(500);
 /// How often frames are let go.
-const ROUND_US: u64 = 250 * MILLISECOND;
+const ROUND_US: Micros = Micros::from_millis(250);
 /// With this many frames waiting, which take 5 MiB, the older half goes early.
 const MAX_HELD: usize = 1 << 15;
 /// A switch may count a session's frames once for each line card or direction. A number that is this far from all the
@@ -28,10 +28,10 @@ const MAX_SESSIONS: usize = 1024;
 pub(super) struct Held {
     /// A frame without TCP still has its number.
     pub packet: Option<Parsed>,
-    pub time_us: u64,
+    pub time_us: CaptureTime,
     /// Frames may be missing between this time and its own.
-    pub lost_since_us: Option<u64>,
-    arrival_us: u64,
+    pub lost_since_us: Option<CaptureTime>,
+    arrival_us: CaptureTime,
     /// Counts arrivals, to order the frames of one microsecond.
     turn: u64,
     /// Its sequence number, unwrapped.
@@ -48,21 +48,27 @@ pub(super) struct MirrorOrder {
     held: usize,
     turns: u64,
     /// `None` while nothing waits. Else all frames before this time have left.
-    released_us: Option<u64>,
-    last_mirrored_us: u64,
+    released_us: Option<CaptureTime>,
+    last_mirrored_us: CaptureTime,
     /// Half of [`MAX_HELD`] had arrived by this time.
-    half_full_us: u64,
+    half_full_us: CaptureTime,
 }
 
 impl MirrorOrder {
     /// While frames wait, the time before which none does.
     #[inline(always)]
-    pub fn released_us(&self) -> Option<u64> {
+    pub fn released_us(&self) -> Option<CaptureTime> {
         self.released_us
     }
 
     /// Takes a frame. `is_lost` says that it may have held a packet that could not be read.
-    pub fn push(&mut self, time_us: u64, packet: Option<Parsed>, erspan: Option<Erspan>, is_lost: bool) {
+    pub fn push(
+        &mut self,
+        time_us: CaptureTime,
+        packet: Option<Parsed>,
+        erspan: Option<Erspan>,
+        is_lost: bool,
+    ) {
         (self.held, self.turns) = (self.held + 1, self.turns + 1);
         if self.held == MAX_HELD / 2 {
             self.half_full_us = time_us;
@@ -99,12 +105,14 @@ impl MirrorOrder {
 
     /// The frames that have waited long enough at `now_us`, in time order.
     #[inline(always)]
-    pub fn poll(&mut self, now_us: u64) -> Vec<Held> {
+    pub fn poll(&mut self, now_us: CaptureTime) -> Vec<Held> {
         match self.released_us {
             None => Vec::new(),
-            Some(_) if now_us.saturating_sub(self.last_mirrored_us) >= HOLD_US => self.flush(),
-            Some(_) if self.held >= MAX_HELD => self.release(self.half_full_us.saturating_add(1), now_us),
-            Some(released_us) if now_us.saturating_sub(released_us) >= HOLD_US + ROUND_US => {
+            Some(_) if now_us.saturating_since(self.last_mirrored_us) >= HOLD_US => self.flush(),
+            Some(_) if self.held >= MAX_HELD => {
+                self.release(self.half_full_us.saturating_add(MICROSECOND), now_us)
+            }
+            Some(released_us) if now_us.saturating_since(released_us) >= HOLD_US + ROUND_US => {
                 self.release(now_us - HOLD_US, now_us)
             }
             Some(_) => Vec::new(),
@@ -113,13 +121,13 @@ impl MirrorOrder {
 
     /// All the frames.
     pub fn flush(&mut self) -> Vec<Held> {
-        let frames = self.release(u64::MAX, 0);
+        let frames = self.release(CaptureTime::MAX, CaptureTime::ZERO);
         self.released_us = None;
         frames
     }
 
     #[inline(never)]
-    fn release(&mut self, before_us: u64, now_us: u64) -> Vec<Held> {
+    fn release(&mut self, before_us: CaptureTime, now_us: CaptureTime) -> Vec<Held> {
         let mut frames = Vec::new();
         for counter in self.sessions.values_mut().flatten().chain([&mut self.others]) {
             counter.set_times();
@@ -142,7 +150,7 @@ struct Counter {
     held: VecDeque<Held>,
     numbers: Option<Numbers>,
     clock: Option<SwitchClock>,
-    last_us: u64,
+    last_us: CaptureTime,
 }
 
 #[derive(Clone, Copy)]
@@ -151,7 +159,7 @@ struct Numbers {
     /// Switches that do not count leave the field constant.
     has_moved: bool,
     /// The number and time of the last frame that has left.
-    released: Option<(i64, u64)>,
+    released: Option<(i64, CaptureTime)>,
 }
 
 impl Numbers {
@@ -210,17 +218,20 @@ impl Counter {
         let reading = |frame: &Held| Some(Reading { arrival_us: frame.arrival_us, ticks: frame.ticks? });
         let readings = self.held.iter().filter_map(reading);
         let delays = self.clock.as_mut().and_then(|clock| clock.calibrate(readings, HOLD_US));
-        let precision_us = delays.as_ref().map_or(0, |delays| delays.precision_us());
+        let precision_us = delays.as_ref().map_or(Micros::ZERO, |delays| delays.precision_us());
         let is_numbered = self.numbers.is_some_and(|numbers| numbers.has_moved);
-        let mut next = (u64::MAX, u64::MAX);
+        let mut next = (CaptureTime::MAX, u64::MAX);
         for frame in self.held.iter_mut().rev() {
-            let delay_us =
-                delays.as_ref().zip(reading(frame)).map_or(0, |(delays, reading)| delays.of(reading));
+            let delay_us = delays
+                .as_ref()
+                .zip(reading(frame))
+                .map_or(Micros::ZERO, |(delays, reading)| delays.of(reading));
             frame.is_restamped = delay_us > HOLD_US;
-            frame.time_us = frame.arrival_us.saturating_sub(if frame.is_restamped { 0 } else { delay_us });
+            frame.time_us =
+                frame.arrival_us.saturating_sub(if frame.is_restamped { Micros::ZERO } else { delay_us });
             if is_numbered {
                 // It passed the switch before its successor did, but nothing tells how long before.
-                frame.is_restamped |= frame.time_us.saturating_sub(next.0) > precision_us;
+                frame.is_restamped |= frame.time_us.saturating_since(next.0) > precision_us;
                 next = next.min((frame.time_us, frame.turn));
                 (frame.time_us, frame.turn) = next;
             }
@@ -230,9 +241,9 @@ impl Counter {
         }
     }
 
-    fn release(&mut self, before_us: u64, out: &mut Vec<Held>) {
+    fn release(&mut self, before_us: CaptureTime, out: &mut Vec<Held>) {
         while let Some(mut frame) =
-            self.held.pop_front_if(|frame| frame.time_us < before_us || before_us == u64::MAX)
+            self.held.pop_front_if(|frame| frame.time_us < before_us || before_us == CaptureTime::MAX)
         {
             if let Some(numbers) = &mut self.numbers
                 && let Some((last, last_us)) = numbers.released.replace((frame.number, frame.time_us))

@@ -11,6 +11,7 @@ use std::ops::Range;
 use crosstap_packet::{
     BusiestTunnels, Erspan, Frame, Parsed, Parser, Skip, SkipCounts, Stations, Wrapping, tunnel_ends,
 };
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
@@ -63,13 +64,13 @@ pub struct Feed<C = Batcher> {
 }
 
 impl Feed {
-    pub fn new(sharding: Sharding, step_us: u64) -> Feed {
+    pub fn new(sharding: Sharding, step_us: Micros) -> Feed {
         Feed::with(Batcher::new(sharding, step_us))
     }
 
     /// Says that every frame before `now_us` has been pushed. The batches stop short of a silence that may
     /// yet turn out to be darkness, and of frames that wait to be put in order. Returns whether the tap is dark.
-    pub fn advance(&mut self, now_us: u64) -> bool {
+    pub fn advance(&mut self, now_us: CaptureTime) -> bool {
         self.release_due(now_us);
         let activity = self.batcher.open_step().sorter.activity();
         let link = self.darkness.at(now_us, || self.darkness.is_busy(activity));
@@ -95,12 +96,12 @@ impl Feed {
     }
 
     /// The time of the first frame that showed the mirror to work.
-    pub fn first_frame_us(&self) -> Option<u64> {
+    pub fn first_frame_us(&self) -> Option<CaptureTime> {
         self.darkness.first_frame_us
     }
 
     /// The time of the last such frame, or zero.
-    pub fn last_frame_us(&self) -> u64 {
+    pub fn last_frame_us(&self) -> CaptureTime {
         self.darkness.last_frame_us
     }
 }
@@ -145,7 +146,7 @@ impl<C: Cutter> Feed<C> {
     pub fn push_all_showing<'f>(
         &mut self,
         frames: impl Iterator<Item = Frame<'f>>,
-        each: impl FnMut(&Parsed, u64),
+        each: impl FnMut(&Parsed, CaptureTime),
     ) {
         dispatch!(self.batcher.open_step().sorter.level, simd => self.push_with(simd, frames, each));
     }
@@ -157,7 +158,7 @@ impl<C: Cutter> Feed<C> {
         &mut self,
         simd: S,
         mut frames: impl Iterator<Item = Frame<'f>>,
-        mut each: impl FnMut(&Parsed, u64),
+        mut each: impl FnMut(&Parsed, CaptureTime),
     ) {
         loop {
             let (open_us, origin_us, places) = self.batcher.open_step().free_places();
@@ -165,14 +166,14 @@ impl<C: Cutter> Feed<C> {
             let routine =
                 self.darkness.routine().filter(|&(last_us, _)| is_plain && last_us >= open_us.start);
             let (mut last_us, pause_us, end_us) =
-                routine.map_or((0, 0, 0), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
+                routine.map_or(Default::default(), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
             let (first_us, mut free, mut last_packet) = (last_us, &mut *places, None::<&[u8; 12]>);
             let mut dark_us = None;
             let interruption = loop {
                 let Some(out) = free.first_mut() else { break None };
                 let Some(frame) = frames.next() else { break Some(None) };
-                let is_routine = frame.time_us.wrapping_sub(last_us) <= pause_us && frame.time_us < end_us;
-                let time = frame.time_us.wrapping_sub(origin_us) as u32;
+                let is_routine = frame.time_us.wrapping_since(last_us) <= pause_us && frame.time_us < end_us;
+                let time = frame.time_us.wrapping_since(origin_us).as_narrow();
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
                 match (parsed, &mut self.tunnels) {
                     (Some((Ok(()), false)), _) => {
@@ -212,10 +213,10 @@ impl<C: Cutter> Feed<C> {
                 self.darkness.pass_frames(last_us);
             }
             for packet in &places[..taken] {
-                each(packet, origin_us.wrapping_add(packet.row.time().into()));
+                each(packet, origin_us.wrapping_add(Micros::from_narrow(packet.row.time())));
             }
             if let Some(last) = places[..taken].last() {
-                let last_us = origin_us.wrapping_add(last.row.time().into());
+                let last_us = origin_us.wrapping_add(Micros::from_narrow(last.row.time()));
                 self.counters.packets += taken as u64;
                 self.batcher.open_step().accept_many(taken, last_us);
             }
@@ -233,7 +234,7 @@ impl<C: Cutter> Feed<C> {
         &mut self,
         Frame { time_us, link_type, wire_len, data }: Frame,
         restamped: bool,
-        each: &mut impl FnMut(&Parsed, u64),
+        each: &mut impl FnMut(&Parsed, CaptureTime),
     ) {
         self.push_fields(time_us, link_type, wire_len, data, restamped, each);
     }
@@ -242,12 +243,12 @@ impl<C: Cutter> Feed<C> {
     #[inline(never)]
     fn push_fields(
         &mut self,
-        time_us: u64,
+        time_us: CaptureTime,
         link_type: u16,
         wire_len: u32,
         data: &[u8],
         restamped: bool,
-        each: &mut impl FnMut(&Parsed, u64),
+        each: &mut impl FnMut(&Parsed, CaptureTime),
     ) {
         let outcome = self.take(&Frame { time_us, link_type, wire_len, data }, restamped);
         if outcome.is_ok() {
@@ -310,7 +311,7 @@ impl<C: Cutter> Feed<C> {
     }
 
     #[inline(always)]
-    fn count_skip(&mut self, skip: Skip, time_us: u64) {
+    fn count_skip(&mut self, skip: Skip, time_us: CaptureTime) {
         self.counters.skipped.add(skip);
         if skip == Skip::Tunnel {
             self.parser.way().unnamed_ends().for_each(|ends| self.counters.unnamed.add(ends, 1));
@@ -322,7 +323,7 @@ impl<C: Cutter> Feed<C> {
     }
 
     #[inline(never)]
-    fn judge_silence(&mut self, frame: &Frame, is_packet: bool, tunnels_dark_us: Option<Range<u64>>) {
+    fn judge_silence(&mut self, frame: &Frame, is_packet: bool, tunnels_dark_us: Option<Range<CaptureTime>>) {
         let packet = *self.batcher.next_place();
         let activity = self.batcher.open_step().sorter.activity();
         let is_mirrors = is_packet || self.parser.way().wrapping != Wrapping::None;
@@ -338,12 +339,12 @@ impl<C: Cutter> Feed<C> {
     }
 
     #[inline(always)]
-    fn pass_on(&mut self, time_us: u64, outcome: Result<(), Skip>) {
+    fn pass_on(&mut self, time_us: CaptureTime, outcome: Result<(), Skip>) {
         self.hold_or_accept(time_us, outcome, self.parser.way().erspan);
     }
 
     #[inline(always)]
-    fn hold_or_accept(&mut self, time_us: u64, outcome: Result<(), Skip>, erspan: Option<Erspan>) {
+    fn hold_or_accept(&mut self, time_us: CaptureTime, outcome: Result<(), Skip>, erspan: Option<Erspan>) {
         // It may be a segment of any connection.
         let is_lost = outcome == Err(Skip::Truncated);
         if erspan.is_some() || (self.mirror_order.released_us().is_some() && (outcome.is_ok() || is_lost)) {
@@ -352,7 +353,7 @@ impl<C: Cutter> Feed<C> {
         } else if outcome.is_ok() {
             self.batcher.accept(time_us);
         } else if is_lost {
-            self.add_gap(Some(time_us..time_us.saturating_add(1)));
+            self.add_gap(Some(time_us..time_us.saturating_add(MICROSECOND)));
         }
     }
 
@@ -364,7 +365,7 @@ impl<C: Cutter> Feed<C> {
     }
 
     #[inline(always)]
-    fn release_due(&mut self, now_us: u64) {
+    fn release_due(&mut self, now_us: CaptureTime) {
         if self.mirror_order.released_us().is_some() {
             let frames = self.mirror_order.poll(now_us);
             self.release(frames);
@@ -374,17 +375,17 @@ impl<C: Cutter> Feed<C> {
     #[inline(never)]
     fn release(&mut self, frames: Vec<Held>) {
         for Held { packet, time_us, lost_since_us, .. } in frames {
-            self.add_gap(lost_since_us.map(|since_us| since_us..time_us.saturating_add(1)));
+            self.add_gap(lost_since_us.map(|since_us| since_us..time_us.saturating_add(MICROSECOND)));
             packet.iter().for_each(|packet| self.batcher.push_parsed(packet, time_us));
         }
     }
 
     /// A gap cannot begin before the last packet, which may have gone on while the gap was in doubt.
     #[inline(always)]
-    fn add_gap(&mut self, gap_us: Option<Range<u64>>) {
+    fn add_gap(&mut self, gap_us: Option<Range<CaptureTime>>) {
         if let Some(gap_us) = gap_us {
-            let start_us = gap_us.start.max(self.batcher.open_step().end_us().saturating_sub(1));
-            self.batcher.add_gap(start_us..gap_us.end.max(start_us.saturating_add(1)));
+            let start_us = gap_us.start.max(self.batcher.open_step().end_us().saturating_sub(MICROSECOND));
+            self.batcher.add_gap(start_us..gap_us.end.max(start_us.saturating_add(MICROSECOND)));
         }
     }
 

@@ -4,15 +4,15 @@
 //! than the fastest recent one. The tap's clock, less that delay, is the frame's time.
 
 use crosstap_packet::Granularity;
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros};
 
 /// The two clocks' rates are compared over at least this long, so that usual delays do not matter.
-const COMPARED_US: u64 = 50 * MILLISECOND;
+const COMPARED_US: Micros = Micros::from_millis(50);
 /// So many comparisons in a row overturn the verdict on a clock.
 const MAX_SCORE: i8 = 8;
 /// The clocks may drift apart by one part in so many. That is allowed for once the fastest frame is `FRESH_US` old.
 const DRIFT: i64 = 5000;
-const FRESH_US: i64 = SECOND as i64;
+const FRESH_US: SignedMicros = SECOND.signed();
 /// The tap's clock is rounded to microseconds, at both ends of a span.
 const ROUNDING_NS: i64 = 2000;
 const SECOND_NS: i64 = 1_000_000_000;
@@ -20,7 +20,7 @@ const SECOND_NS: i64 = 1_000_000_000;
 /// One frame by both clocks.
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
-    pub arrival_us: u64,
+    pub arrival_us: CaptureTime,
     pub ticks: u32,
 }
 
@@ -67,7 +67,7 @@ impl SwitchClock {
             self.period = 1 << 32;
         }
         self.has_moved |= reading.ticks != self.compared.ticks;
-        if reading.arrival_us.saturating_sub(self.compared.arrival_us) < COMPARED_US {
+        if reading.arrival_us.saturating_since(self.compared.arrival_us) < COMPARED_US {
             return;
         }
         let (span_ns, ticks) = self.between(self.compared, reading);
@@ -85,12 +85,14 @@ impl SwitchClock {
     pub fn calibrate(
         &mut self,
         readings: impl Iterator<Item = Reading> + Clone,
-        most_us: u64,
+        most_us: Micros,
     ) -> Option<Delays<'_>> {
         let tick_ns = self.tick_ns.filter(|_| self.has_moved && self.score >= 0)?;
         let first = readings.clone().next()?;
         let is_near = |fastest: &Reading| {
-            readings.clone().any(|reading| self.delay_ns(tick_ns, *fastest, reading) <= 1000 * most_us as i64)
+            readings.clone().any(|reading| {
+                self.delay_ns(tick_ns, *fastest, reading) <= 1000 * most_us.signed().as_micros()
+            })
         };
         let faster =
             |fastest, reading| if self.delay_ns(tick_ns, fastest, reading) <= 0 { reading } else { fastest };
@@ -105,13 +107,13 @@ impl SwitchClock {
         let (span_ns, ticks) = self.between(fastest, reading);
         let period_ns = self.period * tick_ns;
         let delay_ns = (span_ns - ticks * tick_ns + period_ns / 2).rem_euclid(period_ns) - period_ns / 2;
-        delay_ns - (span_ns - 1000 * FRESH_US).max(0) / DRIFT
+        delay_ns - (span_ns - 1000 * FRESH_US.as_micros()).max(0) / DRIFT
     }
 
     /// The time from one frame to another by the tap's clock, and the ticks.
     fn between(&self, from: Reading, to: Reading) -> (i64, i64) {
         const LONGEST_US: i64 = i64::MAX / 8000;
-        let span_us = (to.arrival_us.wrapping_sub(from.arrival_us) as i64).clamp(-LONGEST_US, LONGEST_US);
+        let span_us = to.arrival_us.signed_since(from.arrival_us).as_micros().clamp(-LONGEST_US, LONGEST_US);
         let ticks = i64::from(to.ticks) - i64::from(from.ticks);
         (1000 * span_us, if ticks < 0 { ticks + self.period } else { ticks })
     }
@@ -126,11 +128,13 @@ pub(super) struct Delays<'a> {
 
 impl Delays<'_> {
     /// A shorter delay may be rounding.
-    pub fn precision_us(&self) -> u64 {
-        self.tick_ns.max(ROUNDING_NS) as u64 / 1000
+    pub fn precision_us(&self) -> Micros {
+        Micros::from_micros(self.tick_ns.max(ROUNDING_NS) as u64 / 1000)
     }
 
-    pub fn of(&self, reading: Reading) -> u64 {
-        (self.clock.delay_ns(self.tick_ns, self.fastest, reading).max(0) as u64 + 500) / 1000
+    pub fn of(&self, reading: Reading) -> Micros {
+        Micros::from_micros(
+            (self.clock.delay_ns(self.tick_ns, self.fastest, reading).max(0) as u64 + 500) / 1000,
+        )
     }
 }

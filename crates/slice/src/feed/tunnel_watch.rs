@@ -6,6 +6,7 @@
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Parsed, Wrapping};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::Stretch;
 use crate::activity::Activity;
@@ -34,10 +35,10 @@ impl TunnelWatch {
     #[inline(always)]
     pub fn handle_tunnelled(
         &mut self,
-        time_us: u64,
+        time_us: CaptureTime,
         wrapping: Wrapping,
         packet: Option<&Parsed>,
-    ) -> Option<Range<u64>> {
+    ) -> Option<Range<CaptureTime>> {
         self.was_busy = None;
         let dark_us = self.darkness.handle_frame(time_us, packet.is_some(), &self.activity);
         if let Some(packet) = packet {
@@ -55,7 +56,7 @@ impl TunnelWatch {
             self.darkness.pass_frames(*stretch.span_us.end());
             for packet in packets {
                 self.handle_tunnelled(
-                    stretch.span_us.start() + u64::from(packet.row.time()),
+                    *stretch.span_us.start() + Micros::from_narrow(packet.row.time()),
                     Wrapping::Tunnel,
                     Some(packet),
                 );
@@ -67,7 +68,7 @@ impl TunnelWatch {
     /// Takes a frame with neither TCP nor a tunnel. If the tunnels may be traffic on the mirrored link, it can show
     /// that this is only drained.
     #[inline(always)]
-    pub fn handle_other(&mut self, frame: &Frame, may_be_hosts: bool) -> Option<Range<u64>> {
+    pub fn handle_other(&mut self, frame: &Frame, may_be_hosts: bool) -> Option<Range<CaptureTime>> {
         if self.is_mirror || (may_be_hosts && frame.may_be_hosts_talk()) {
             return None;
         }
@@ -76,14 +77,14 @@ impl TunnelWatch {
 
     /// See [`Darkness::at`].
     #[inline]
-    pub fn at(&mut self, now_us: u64) -> (u64, Option<Range<u64>>) {
+    pub fn at(&mut self, now_us: CaptureTime) -> (CaptureTime, Option<Range<CaptureTime>>) {
         let TunnelWatch { darkness, activity, was_busy, .. } = self;
         darkness.at(now_us, || *was_busy.get_or_insert_with(|| darkness.is_busy(activity)))
     }
 
     /// The darkness that goes on at this time.
     #[inline(always)]
-    pub fn dark_us(&mut self, now_us: u64) -> Option<Range<u64>> {
+    pub fn dark_us(&mut self, now_us: CaptureTime) -> Option<Range<CaptureTime>> {
         self.darkness.may_be_dark(now_us).then(|| self.at(now_us).1).flatten()
     }
 

@@ -2,6 +2,7 @@
 
 use crosstap_packet::batch::{Run, SegmentBatch};
 use crosstap_packet::{FlowKey, Row, TapId, prefetch, prefetch_bytes};
+use crosstap_timing::CaptureTime;
 
 use super::groups::{Groups, Keys};
 use crate::RowRun;
@@ -29,7 +30,7 @@ impl RunReader {
     /// Gives `take` all packets of the step from `start_us` on, a batch at a time. `runs` are in (tap, position) order.
     pub fn read(
         &mut self,
-        start_us: u64,
+        start_us: CaptureTime,
         runs: &[PlainRun],
         keys: Keys,
         batch: &mut SegmentBatch,

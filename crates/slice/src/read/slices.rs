@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use crosstap_packet::batch::{Column, FIRST_SLOT, Lane, SLOTS, SegmentBatch};
 use crosstap_packet::{FlowKey, Segment, TapId, prefetch, prefetch_bytes};
+use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::groups::{Groups, Keys};
@@ -78,7 +79,7 @@ impl StepReader {
     /// Gives `take` all packets of a step, a batch at a time. `slices` are in the order of their taps, which breaks ties in time.
     pub fn read(
         &mut self,
-        step: Range<u64>,
+        step: Range<CaptureTime>,
         slices: &[(TapId, &[u8])],
         batch: &mut SegmentBatch,
         mut take: impl FnMut(&mut SegmentBatch),
@@ -323,8 +324,9 @@ impl Filler<'_> {
     #[cold]
     fn add_by_sorting(&mut self, key: &FlowKey, mut all: Vec<Listed>, from: u32) {
         let step = self.step;
-        let first =
-            |listed: &Listed| (step.start_us + u64::from(listed.piece.time.min(step.last)), listed.place());
+        let first = |listed: &Listed| {
+            (step.start_us + Micros::from_narrow(listed.piece.time.min(step.last)), listed.place())
+        };
         all.sort_unstable_by_key(first);
         let (mut waiting, mut decoded) = (all.iter().peekable(), Vec::new());
         while waiting.peek().is_some() {
@@ -334,7 +336,8 @@ impl Filler<'_> {
                 let (Memory { decoder, sink, .. }, (_, bytes)) =
                     (&mut *self.memory, self.slices[listed.slice as usize]);
                 let segments = sink.decode(self.level, decoder, bytes, &listed.piece, step);
-                let due = segments.filter(|segment| segment.time_us - step.start_us >= from.into());
+                let due =
+                    segments.filter(|segment| segment.time_us - step.start_us >= Micros::from_narrow(from));
                 decoded.extend(due.map(|segment| (listed.place(), segment)));
             }
             decoded.sort_by_key(|&(place, segment)| (segment.time_us, place));

@@ -1,6 +1,7 @@
 //! Sorts one shard's rows for a tracker in the same process: by run, and within a run as they came.
 
 use crosstap_packet::{KeyWords, Row, Side, prefetch};
+use crosstap_timing::CaptureTime;
 use fearless_simd::{Level, dispatch};
 
 use super::join::Joined;
@@ -40,14 +41,14 @@ impl SortedRuns {
         self.sort_log(Level::new(), step.log(shard), step.origin_us());
     }
 
-    pub(crate) fn sort_log(&mut self, level: Level, log: &Log, origin_us: u64) {
+    pub(crate) fn sort_log(&mut self, level: Level, log: &Log, origin_us: CaptureTime) {
         self.joined.join(level, &log.openings);
         dispatch!(level, _ => self.fill(log, origin_us));
     }
 
     /// A counting sort.
     #[inline(always)]
-    fn fill(&mut self, log: &Log, origin_us: u64) {
+    fn fill(&mut self, log: &Log, origin_us: CaptureTime) {
         self.most_items = self.most_items.max(log.packets());
         self.store.rows.resize(self.store.rows.len().max(self.most_items), Row::default());
         self.store.extras.clear();

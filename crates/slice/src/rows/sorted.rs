@@ -1,6 +1,7 @@
 //! What the codec's writer takes.
 
 use crosstap_packet::{Extra, KeyWords, Row, Segment, Side};
+use crosstap_timing::CaptureTime;
 
 /// One shard's packets of a step, by run and *lane*.
 ///
@@ -36,7 +37,7 @@ impl<'a> Sorted<'a> {
     }
 
     /// Each run's key, and its segments in the tap's order. This is plain rather than fast.
-    pub fn runs(self, step_start_us: u64) -> impl Iterator<Item = (&'a KeyWords, Vec<Segment>)> {
+    pub fn runs(self, step_start_us: CaptureTime) -> impl Iterator<Item = (&'a KeyWords, Vec<Segment>)> {
         let mut start = 0;
         self.keys.iter().zip(self.ends).map(move |(key, ends)| {
             let mut run = Vec::new();

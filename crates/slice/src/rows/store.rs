@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use crosstap_packet::batch::Run;
 use crosstap_packet::{Extra, Row, Segment, Side};
+use crosstap_timing::{CaptureTime, Micros};
 
 /// Packets of one step. A row's [`NUMBER`](Row::NUMBER) has its sender in the lowest bit, and above that the place of its
 /// extra, if it has one.
 #[derive(Default)]
 pub struct RowStore {
-    pub(super) origin_us: u64,
+    pub(super) origin_us: CaptureTime,
     pub(super) rows: Vec<Row>,
     pub(super) extras: Vec<Extra>,
 }
@@ -33,12 +34,12 @@ impl RowStore {
 
     /// Keeps the order of `segments`, which must lie within one step.
     pub fn of_segments<'a>(segments: impl ExactSizeIterator<Item = &'a Segment> + Clone) -> RowStore {
-        let origin_us = segments.clone().map(|segment| segment.time_us).min().unwrap_or(0);
+        let origin_us = segments.clone().map(|segment| segment.time_us).min().unwrap_or(CaptureTime::ZERO);
         let mut store = RowStore { origin_us, ..RowStore::with_capacity(segments.len()) };
         for segment in segments {
             let time = segment.time_us - origin_us;
-            assert!(time <= Row::TIME.into(), "the segments are of one step");
-            let (mut row, extra) = Row::new(segment, time as u32, false);
+            assert!(time <= Micros::from_narrow(Row::TIME), "the segments are of one step");
+            let (mut row, extra) = Row::new(segment, time.as_narrow(), false);
             row.0[Row::NUMBER] = number(store.extras.len(), segment.sender);
             store.rows.push(row);
             store.extras.extend(row.has(Row::EXTRA).then_some(extra));

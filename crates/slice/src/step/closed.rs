@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
+use crosstap_timing::CaptureTime;
+
 use super::logs::Logs;
 use crate::rows::Log;
 
 /// Sorting only reads it, so several threads may share it.
 #[derive(Default)]
 pub struct ClosedStep {
-    origin_us: u64,
+    origin_us: CaptureTime,
     logs: Vec<Log>,
     /// The shards that have yet to be sealed.
     pub(super) shards: Range<u16>,
@@ -16,7 +18,7 @@ pub struct ClosedStep {
 
 impl ClosedStep {
     /// Takes the step of the `open` logs, and leaves them ready for the next.
-    pub(super) fn take(&mut self, open: &mut Logs, origin_us: u64) {
+    pub(super) fn take(&mut self, open: &mut Logs, origin_us: CaptureTime) {
         assert!(self.shards.is_empty(), "the last step is sealed first");
         self.logs.clear();
         self.logs.extend(open.close());
@@ -28,7 +30,7 @@ impl ClosedStep {
     }
 
     /// What its rows count time from.
-    pub(crate) fn origin_us(&self) -> u64 {
+    pub(crate) fn origin_us(&self) -> CaptureTime {
         self.origin_us
     }
 

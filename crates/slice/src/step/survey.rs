@@ -1,6 +1,7 @@
 //! What a group's rows say about its packets, found out for eight at a time.
 
 use crosstap_packet::Row;
+use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 
 use super::group::{Each, Group, places};
@@ -26,7 +27,7 @@ impl Default for Survey {
 impl Survey {
     /// Looks at a group, whose times count from `origin_us`.
     #[inline(always)]
-    pub fn take<S: Simd>(&mut self, simd: S, group: &Group, origin_us: u64) {
+    pub fn take<S: Simd>(&mut self, simd: S, group: &Group, origin_us: CaptureTime) {
         let (mut with_extras, mut v6) = ([0; 8], [0; 8]);
         for (vector, packets) in group.packets.as_chunks::<WIDTH>().0.iter().enumerate() {
             let rows = packets.each_ref().map(|packet| &packet.row.0);
@@ -34,7 +35,8 @@ impl Survey {
             let [kinds, closes] = Activity::kinds(sizes, control);
             kinds.store_slice(&mut self.kinds[WIDTH * vector..][..WIDTH]);
             let (early, late) = ((clock & Row::TIME) << 1 | closes).widen();
-            (early.combine(late) + (origin_us << 1)).store_slice(&mut self.notes[WIDTH * vector..][..WIDTH]);
+            (early.combine(late) + (origin_us.as_micros() << 1))
+                .store_slice(&mut self.notes[WIDTH * vector..][..WIDTH]);
             let having =
                 |bit: u32| (clock << bit.leading_zeros()).cast_signed().simd_lt(0).to_bitmask() as u8;
             (with_extras[vector], v6[vector]) = (having(Row::EXTRA), having(Row::V6));
@@ -60,6 +62,7 @@ impl Survey {
 #[cfg(test)]
 mod tests {
     use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Segment, vector_levels};
+    use crosstap_timing::MICROSECOND;
     use rand::prelude::*;
 
     use super::*;
@@ -67,13 +70,13 @@ mod tests {
 
     #[test]
     fn groups_leave_the_notes_of_single_packets() {
-        const ORIGIN_US: u64 = 1 << 50;
+        const ORIGIN_US: CaptureTime = CaptureTime::from_micros(1 << 50);
         for level in vector_levels() {
             let (rng, mut expected) = (&mut StdRng::seed_from_u64(1), Activity::default());
             let mut sorter = StepSorter::new(Sharding::new([1; 16], 300));
             sorter.level = level;
             sorter.begin(ORIGIN_US);
-            for time_us in ORIGIN_US..ORIGIN_US + 5000 {
+            for time_us in (0..5000).map(|at| ORIGIN_US + at * MICROSECOND) {
                 let flags = *[Flags::ACK, Flags::ACK, Flags::SYN, Flags::FIN].choose(rng).unwrap();
                 let segment =
                     Segment { flags, len: *[0, 9, 1 << 16].choose(rng).unwrap(), ..Segment::default() };

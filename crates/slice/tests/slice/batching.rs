@@ -2,7 +2,7 @@ use std::num::NonZeroU16;
 
 use crosstap_packet::{FlowKey, Frame, Marks, Packet, Parsed, Parser, Segment, link_type};
 use crosstap_slice::{Batch, Batcher, Cutter, Feed, Sharding, StepRoom, StepSize, check};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
@@ -12,16 +12,23 @@ fn drain(batcher: &mut Batcher) -> Vec<Batch> {
     std::iter::from_fn(|| batcher.poll_batch()).collect()
 }
 
-fn packet_at(time_us: u64) -> Packet {
+fn packet_at(time_us: CaptureTime) -> Packet {
     Packet { key: FlowKey::V4([1; 12]), segment: Segment { time_us, ..Segment::default() } }
 }
 
 fn batcher() -> Batcher {
-    Batcher::new(Sharding::new([0; 16], 4), 100)
+    Batcher::new(Sharding::new([0; 16], 4), Micros::from_micros(100))
+}
+
+fn instant(micros: u64) -> CaptureTime {
+    CaptureTime::from_micros(micros)
 }
 
 fn outline(batcher: &mut Batcher) -> Vec<(u64, u64, bool, u64)> {
-    drain(batcher).iter().map(|batch| (batch.from_us, batch.to_us, batch.lossy, batch.packets())).collect()
+    drain(batcher)
+        .iter()
+        .map(|batch| (batch.from_us.as_micros(), batch.to_us.as_micros(), batch.lossy, batch.packets()))
+        .collect()
 }
 
 #[test]
@@ -29,7 +36,8 @@ fn batches_tile_time_hold_every_packet_and_repeat_exactly() {
     for seed in 0..200 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let sharding = Sharding::new(rng.random(), rng.random_range(1..40));
-        let (step_us, start_us) = (rng.random_range(1..300_000), rng.random_range(0..1 << 51));
+        let (step_us, start_us) =
+            (Micros::from_micros(rng.random_range(1..300_000)), instant(rng.random_range(0..1 << 51)));
         let packets = random_packets(rng, 500, start_us, 500_000);
         let cut = || {
             let mut batcher = Batcher::new(sharding.clone(), step_us);
@@ -38,12 +46,12 @@ fn batches_tile_time_hold_every_packet_and_repeat_exactly() {
         };
         let (until_us, batches) = cut();
         assert_eq!(batches, cut().1);
-        assert_eq!(until_us, packets.last().unwrap().segment.time_us + 1);
+        assert_eq!(until_us, packets.last().unwrap().segment.time_us + MICROSECOND);
 
-        let (mut covered_us, mut decoded) = (0, Vec::new());
+        let (mut covered_us, mut decoded) = (CaptureTime::ZERO, Vec::new());
         for batch in &batches {
             assert!(batch.from_us == covered_us && batch.to_us > covered_us && !batch.lossy);
-            assert!(batch.to_us % step_us == 0 || batch.to_us == until_us);
+            assert!(batch.to_us.floor(step_us) == batch.to_us || batch.to_us == until_us);
             assert!(batch.slices.is_sorted_by(|a, b| a.shard < b.shard));
             covered_us = batch.to_us;
             for slice in &batch.slices {
@@ -63,8 +71,9 @@ fn batches_tile_time_hold_every_packet_and_repeat_exactly() {
 fn batches_that_are_written_bit_by_bit_among_later_packets_are_the_same() {
     for seed in 0..30 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let packets = random_packets(rng, 2000, 0, 10_000);
-        let [mut whole, mut piecemeal] = [(); 2].map(|()| Batcher::new(Sharding::new([0; 16], 40), 100_000));
+        let packets = random_packets(rng, 2000, CaptureTime::ZERO, 10_000);
+        let [mut whole, mut piecemeal] =
+            [(); 2].map(|()| Batcher::new(Sharding::new([0; 16], 40), Micros::from_millis(100)));
         let (mut batches, items) = (Vec::new(), rng.random_range(1..9));
         for some in packets.chunks(rng.random_range(1..50)) {
             some.iter()
@@ -99,7 +108,7 @@ fn sealing_threads_give_the_same_batches_also_of_a_step_in_parts() {
     assert!(cut(3) == alone);
 }
 
-fn batcher_with(sharding: Sharding, step_us: u64, room: StepRoom) -> Batcher {
+fn batcher_with(sharding: Sharding, step_us: Micros, room: StepRoom) -> Batcher {
     let mut batcher = Batcher::new(sharding, step_us);
     batcher.set_room(room);
     batcher
@@ -140,11 +149,11 @@ fn a_step_that_is_coded_in_parts_has_the_same_runs() {
 }
 
 /// 20,000 packets with a key each, so many microseconds apart. Returns the most that the open step held.
-fn flood(batcher: &mut Batcher, pause_us: u64) -> usize {
+fn flood(batcher: &mut Batcher, pause_us: Micros) -> usize {
     let sizes = (0..20_000u32).map(|at| {
         let key =
             FlowKey::V4(std::array::from_fn(|byte| if byte < 8 { 0 } else { at.to_le_bytes()[byte - 8] }));
-        batcher.push(&Packet { key, ..packet_at(u64::from(at) * pause_us) });
+        batcher.push(&Packet { key, ..packet_at(CaptureTime::ZERO + u64::from(at) * pause_us) });
         if at % 1000 == 0 { batcher.open_step().size().bytes() } else { 0 }
     });
     sizes.max().unwrap()
@@ -156,9 +165,9 @@ fn a_flood_takes_the_room_and_a_window_but_never_more_than_the_most() {
     let window_bytes = 2_500 * StepSize::MOST_PACKET_BYTES;
     for (pause_us, bound) in [(100, ROOM.enough_bytes + window_bytes), (0, ROOM.most_bytes * 11 / 10)] {
         let mut batcher = batcher_with(Sharding::new([0; 16], 4), 2 * SECOND, ROOM);
-        assert!(flood(&mut batcher, pause_us) <= bound, "{pause_us} us apart");
+        assert!(flood(&mut batcher, pause_us * MICROSECOND) <= bound, "{pause_us} us apart");
         let end_us = batcher.finish();
-        assert_eq!(outline(&mut batcher), [(0, end_us, false, 20_000)]);
+        assert_eq!(outline(&mut batcher), [(0, end_us.as_micros(), false, 20_000)]);
     }
 }
 
@@ -167,15 +176,15 @@ fn only_parts_that_do_not_fit_are_shed_and_they_leave_a_gap() {
     let shed = |room_bytes| {
         let room = StepRoom { enough_bytes: 1, ..StepRoom::DEFAULT };
         let mut batcher = batcher_with(Sharding::new([0; 16], 4), 2 * SECOND, room);
-        flood(&mut batcher, 100);
+        flood(&mut batcher, Micros::from_micros(100));
         assert_eq!(batcher.poll_batch(), None);
         let shed = batcher.shed_parts(room_bytes);
-        assert!(shed.iter().all(|part| part.step(2 * SECOND).start == 0));
+        assert!(shed.iter().all(|part| part.step(2 * SECOND).start == CaptureTime::ZERO));
         let bytes = shed.iter().flat_map(|part| &part.slices).map(|slice| slice.bytes.len() as u64).sum();
-        batcher.advance(4 * SECOND);
+        batcher.advance(CaptureTime::from_secs(4));
         (shed.len(), bytes, outline(&mut batcher))
     };
-    let kept = |lossy, packets| vec![(0, 2 * SECOND, lossy, packets), (2 * SECOND, 4 * SECOND, false, 0)];
+    let kept = |lossy, packets| vec![(0, 2_000_000, lossy, packets), (2_000_000, 4_000_000, false, 0)];
     let (parts, bytes, batches) = shed(0);
     assert_eq!((parts, batches), (7, kept(true, 2_500)));
     assert_eq!(shed(bytes), (0, 0, kept(false, 20_000)));
@@ -185,8 +194,8 @@ fn only_parts_that_do_not_fit_are_shed_and_they_leave_a_gap() {
 #[test]
 fn a_late_loss_marks_the_batch_that_is_being_written() {
     let mut batcher = batcher();
-    (0..40).for_each(|byte| batcher.push(&Packet { key: FlowKey::V4([byte; 12]), ..packet_at(50) }));
-    batcher.push(&packet_at(150));
+    (0..40).for_each(|byte| batcher.push(&Packet { key: FlowKey::V4([byte; 12]), ..packet_at(instant(50)) }));
+    batcher.push(&packet_at(instant(150)));
     assert_eq!(batcher.poll_batch_within(1), None);
     batcher.doubt_uncollected();
     batcher.finish();
@@ -198,14 +207,17 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
     let traffic = Traffic::new(&"carrier,taps=2,pps=30k,duration=2s".parse().unwrap());
     let (mut tap, mut block, rng) = (traffic.tap(0), Block::default(), &mut StdRng::seed_from_u64(1));
     let sharding = Sharding::new([0; 16], 4);
-    let (mut feed, mut batcher) = (Feed::new(sharding.clone(), 500_000), Batcher::new(sharding, 500_000));
+    let (mut feed, mut batcher) = (
+        Feed::new(sharding.clone(), Micros::from_millis(500)),
+        Batcher::new(sharding, Micros::from_millis(500)),
+    );
     let (mut parser, mut parsed, mut others) = (Parser::default(), Parsed::default(), 0);
     while tap.fill(&mut block) {
         // Some frames are late, some are UDP, and some have a VLAN tag.
         let changed = Vec::from_iter(block.frames().map(|frame| {
             let (mut data, mut time_us) = (frame.data.to_vec(), frame.time_us);
             match rng.random_range(0..30) {
-                0 => time_us -= 100,
+                0 => time_us -= Micros::from_micros(100),
                 1..6 => data[if frame.data[12] == 8 { 23 } else { 20 }] = 17,
                 6..9 => drop(data.splice(12..12, [0x81, 0, 0, 1])),
                 _ => {}
@@ -247,41 +259,44 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
 #[test]
 fn an_empty_feed_has_no_batch() {
     let mut batcher = batcher();
-    assert_eq!(batcher.finish(), 0);
+    assert_eq!(batcher.finish(), CaptureTime::ZERO);
     assert_eq!(outline(&mut batcher), []);
 }
 
 #[test]
 fn a_quiet_stretch_is_sealed_as_soon_as_it_ends() {
     let mut batcher = batcher();
-    batcher.push(&packet_at(1050));
+    batcher.push(&packet_at(instant(1050)));
     assert_eq!(outline(&mut batcher), [(0, 1000, false, 0)]);
-    batcher.advance(1099);
+    batcher.advance(instant(1099));
     assert_eq!(outline(&mut batcher), []);
-    batcher.advance(1520);
+    batcher.advance(instant(1520));
     assert_eq!(outline(&mut batcher), [(1000, 1100, false, 1), (1100, 1500, false, 0)]);
-    assert_eq!(batcher.finish(), 1500);
+    assert_eq!(batcher.finish(), instant(1500));
 }
 
 #[test]
 fn a_late_packet_moves_up_and_is_marked() {
     let mut batcher = batcher();
-    batcher.advance(1000);
-    [990, 1040, 1020].iter().for_each(|&time_us| batcher.push(&packet_at(time_us)));
+    batcher.advance(CaptureTime::from_millis(1));
+    [990, 1040, 1020].map(instant).iter().for_each(|&time_us| batcher.push(&packet_at(time_us)));
     batcher.finish();
     let batch = drain(&mut batcher).pop().unwrap();
-    let seen: Vec<_> = decode(&batch.slices[0].bytes, batch.step(100))
+    let seen: Vec<_> = decode(&batch.slices[0].bytes, batch.step(Micros::from_micros(100)))
         .map(|p| (p.segment.time_us, p.segment.marks))
         .collect();
-    assert_eq!(seen, [(1000, Marks::RESTAMPED), (1040, Marks(0)), (1040, Marks::RESTAMPED)]);
+    assert_eq!(
+        seen,
+        [(instant(1000), Marks::RESTAMPED), (instant(1040), Marks(0)), (instant(1040), Marks::RESTAMPED)]
+    );
 }
 
 #[test]
 fn a_gap_marks_only_the_steps_that_it_touches() {
     let mut batcher = batcher();
-    batcher.push(&packet_at(50));
-    batcher.declare_gap(230);
-    batcher.push(&packet_at(710));
+    batcher.push(&packet_at(instant(50)));
+    batcher.declare_gap(instant(230));
+    batcher.push(&packet_at(instant(710)));
     batcher.finish();
     let expected = [(0, 100, true, 1), (100, 300, true, 0), (300, 700, false, 0), (700, 711, false, 1)];
     assert_eq!(outline(&mut batcher), expected);
@@ -290,9 +305,9 @@ fn a_gap_marks_only_the_steps_that_it_touches() {
 #[test]
 fn a_gap_after_the_last_packet_is_reported() {
     let mut batcher = batcher();
-    batcher.push(&packet_at(50));
-    batcher.declare_gap(230);
-    assert_eq!(batcher.finish(), 300);
+    batcher.push(&packet_at(instant(50)));
+    batcher.declare_gap(instant(230));
+    assert_eq!(batcher.finish(), instant(300));
     assert_eq!(outline(&mut batcher), [(0, 100, true, 1), (100, 300, true, 0)]);
 }
 
@@ -304,13 +319,18 @@ fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
         let tcp = [4, tick as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
         let data = &[ip, tcp].concat()[..if tick == 2450 { 30 } else { 40 }];
         feed.push(
-            &Frame { time_us: tick * SECOND / 100, link_type: link_type::RAW, wire_len: 40, data },
+            &Frame {
+                time_us: CaptureTime::from_millis(10 * tick),
+                link_type: link_type::RAW,
+                wire_len: 40,
+                data,
+            },
             false,
         );
     }
     feed.batcher.finish();
     let seconds =
-        outline(&mut feed.batcher).into_iter().map(|(from_us, _, lossy, n)| (from_us / SECOND, lossy, n));
+        outline(&mut feed.batcher).into_iter().map(|(from_us, _, lossy, n)| (from_us / 1_000_000, lossy, n));
     let (whole, lossy) = (|second| (second, false, 100), |second, packets| (second, true, packets));
     let expected =
         [whole(13), lossy(14, 100), lossy(15, 0), lossy(22, 50), whole(23), lossy(24, 99), whole(25)];

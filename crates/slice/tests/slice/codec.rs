@@ -4,17 +4,24 @@ use std::ops::Range;
 use crosstap_packet::batch::{KeyPackets, SLOTS, SegmentBatch, TapSegment};
 use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Parser, Segment, vector_levels};
 use crosstap_slice::{Encoder, MAX_STEP_US, SliceError, SliceWriter, Sorter, StepReader, check, join, runs};
+use crosstap_timing::{CaptureTime, MICROSECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
 use crate::packets::{by_key, decode, random_packets};
 
-const STEP: Range<u64> = 0..2_000_000;
+const STEP: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::from_secs(2);
+const LONGEST_STEP: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::ZERO.plus(MAX_STEP_US);
 
 type Merged = BTreeMap<FlowKey, Vec<TapSegment>>;
 
 /// Each key's packets, in the order in which the tracker takes them.
-fn read(reader: &mut StepReader, batch: &mut SegmentBatch, step: Range<u64>, slices: &[Vec<u8>]) -> Merged {
+fn read(
+    reader: &mut StepReader,
+    batch: &mut SegmentBatch,
+    step: Range<CaptureTime>,
+    slices: &[Vec<u8>],
+) -> Merged {
     let (slices, mut merged) = (Vec::from_iter((0..).zip(slices.iter().map(Vec::as_slice))), Merged::new());
     reader.read(step, &slices, batch, |batch| {
         for at in 0..batch.keys().len() {
@@ -49,7 +56,7 @@ fn merge(taps: &[Vec<Packet>]) -> Merged {
 }
 
 fn encode(packets: &[Packet]) -> Vec<u8> {
-    Encoder::default().encode(packets, 0).to_vec()
+    Encoder::default().encode(packets, CaptureTime::ZERO).to_vec()
 }
 
 /// Generated TCP within [`STEP`]. Unlike random packets, most of it has listed symbols.
@@ -60,7 +67,7 @@ fn traffic(settings: &str) -> Vec<Packet> {
     while tap.fill(&mut block) {
         for frame in block.frames() {
             parser.parse_into(&frame, &mut parsed).unwrap();
-            packets.push(parsed.packet(frame.time_us % STEP.end));
+            packets.push(parsed.packet(STEP.start + frame.time_us.since_zero() % (STEP.end - STEP.start)));
         }
     }
     packets
@@ -71,8 +78,9 @@ fn every_field_survives_and_each_key_is_one_run() {
     let mut encoder = Encoder::default();
     for seed in 0..300 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (count, start_us) = (rng.random_range(1..400), rng.random_range(0..1 << 60));
-        let packets = random_packets(rng, count, start_us, MAX_STEP_US / count as u64 - 1);
+        let (count, start_us) =
+            (rng.random_range(1..400), CaptureTime::from_micros(rng.random_range(0..1 << 60)));
+        let packets = random_packets(rng, count, start_us, MAX_STEP_US.as_micros() / count as u64 - 1);
         let step = start_us..start_us + MAX_STEP_US;
         let bytes = encoder.encode(&packets, start_us);
         assert_eq!(check(bytes), Ok(count as u32), "seed {seed}");
@@ -89,10 +97,11 @@ fn every_instruction_set_writes_and_reads_alike() {
     let mut levels = Vec::from_iter(
         vector_levels().into_iter().map(|level| (SliceWriter::new(level), StepReader::new(level))),
     );
-    let random =
-        (0..60).map(|seed| random_packets(&mut StdRng::seed_from_u64(seed), 400, 0, 1 << (seed % 13)));
+    let random = (0..60).map(|seed| {
+        random_packets(&mut StdRng::seed_from_u64(seed), 400, CaptureTime::ZERO, 1 << (seed % 13))
+    });
     for (number, packets) in random.chain([traffic("pps=10k,loss=5%")]).enumerate() {
-        let (slices, sorted) = ([encode(&packets)], sorter.sort_packets(&packets, 0));
+        let (slices, sorted) = ([encode(&packets)], sorter.sort_packets(&packets, CaptureTime::ZERO));
         let expected = merge(&[packets]);
         for (writer, reader) in &mut levels {
             assert!(writer.write_sorted(&sorted) == slices[0], "input {number}");
@@ -105,21 +114,22 @@ fn every_instruction_set_writes_and_reads_alike() {
 fn a_key_of_any_length_at_any_taps_comes_in_the_order_of_time_tap_and_position() {
     let (rng, reader, batch) =
         (&mut StdRng::seed_from_u64(1), &mut StepReader::default(), &mut SegmentBatch::default());
-    for (taps, packets, max_pause_us, step_us) in [
+    for (taps, packets, max_pause_us, end_us) in [
         (3, 1, 1, STEP.end),
         (2, 300, 0, STEP.end),
         (1, 3 * SLOTS, 40, STEP.end),
         (3, SLOTS, 100, STEP.end),
         (2, SLOTS, 0, STEP.end),
         (20, 2100, 500, STEP.end),
-        (600, 3, 1000, MAX_STEP_US),
+        (600, 3, 1000, LONGEST_STEP.end),
     ] {
-        let mut all = Vec::from_iter((0..taps).map(|_| random_packets(rng, packets, 0, max_pause_us)));
+        let mut all =
+            Vec::from_iter((0..taps).map(|_| random_packets(rng, packets, CaptureTime::ZERO, max_pause_us)));
         all.iter_mut().flatten().for_each(|packet| packet.key = FlowKey::default());
         let slices = Vec::from_iter(all.iter().map(|packets| encode(packets)));
-        assert!(decode(&slices[0], 0..step_us).eq(all[0].iter().copied()));
+        assert!(decode(&slices[0], STEP.start..end_us).eq(all[0].iter().copied()));
         assert!(
-            read(reader, batch, 0..step_us, &slices) == merge(&all),
+            read(reader, batch, STEP.start..end_us, &slices) == merge(&all),
             "{taps} taps with {packets} packets"
         );
     }
@@ -127,14 +137,14 @@ fn a_key_of_any_length_at_any_taps_comes_in_the_order_of_time_tap_and_position()
 
 #[test]
 fn the_longest_pause_survives() {
-    let packets = [0, MAX_STEP_US - 1]
+    let packets = [LONGEST_STEP.start, LONGEST_STEP.end - MICROSECOND]
         .map(|time_us| Packet { segment: Segment { time_us, ..Segment::default() }, ..Packet::default() });
-    assert!(decode(&encode(&packets), 0..MAX_STEP_US).eq(packets));
+    assert!(decode(&encode(&packets), LONGEST_STEP).eq(packets));
 }
 
 #[test]
 fn joined_slices_keep_the_order_within_a_microsecond() {
-    let packets = random_packets(&mut StdRng::seed_from_u64(4), 600, 0, 2);
+    let packets = random_packets(&mut StdRng::seed_from_u64(4), 600, CaptureTime::ZERO, 2);
     let parts = Vec::from_iter(packets.chunks(70).map(encode));
     let joined = join(parts.iter().map(Vec::as_slice)).unwrap().to_vec();
     assert_eq!(check(&joined), Ok(600));
@@ -152,19 +162,24 @@ fn a_damaged_slice_is_refused_or_decodes_within_its_promises() {
     for seed in 0..3000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut packets = match seed % 500 {
-            0 => random_packets(rng, 2 * SLOTS, 0, 200),
-            1..250 => random_packets(rng, 20, 0, 10_000),
+            0 => random_packets(rng, 2 * SLOTS, CaptureTime::ZERO, 200),
+            1..250 => random_packets(rng, 20, CaptureTime::ZERO, 10_000),
             _ => tcp[rng.random_range(0..tcp.len() - 60)..][..60].to_vec(),
         };
         packets.iter_mut().skip(100).for_each(|packet| packet.key = FlowKey::default());
-        let mut bytes = encoder.encode(&packets, 0).to_vec();
+        let mut bytes = encoder.encode(&packets, CaptureTime::ZERO).to_vec();
         for _ in 0..rng.random_range(1..8) {
             *bytes.choose_mut(rng).unwrap() = rng.random();
         }
         if rng.random_bool(0.1) {
             bytes.truncate(rng.random_range(0..bytes.len()));
         }
-        let step = [STEP, 1000..251_000, u64::MAX - 5..u64::MAX][seed as usize % 3].clone();
+        let step = [
+            STEP,
+            CaptureTime::from_millis(1)..CaptureTime::from_millis(251),
+            CaptureTime::MAX - 5 * MICROSECOND..CaptureTime::MAX,
+        ][seed as usize % 3]
+            .clone();
         let all = Vec::from_iter(decode(&bytes, step.clone()));
         assert!(all.iter().all(|packet| step.contains(&packet.segment.time_us)), "seed {seed}");
         match check(&bytes) {
@@ -181,8 +196,9 @@ fn a_damaged_slice_is_refused_or_decodes_within_its_promises() {
 
 #[test]
 fn an_unknown_version_is_named() {
-    let mut bytes =
-        Encoder::default().encode(&random_packets(&mut StdRng::seed_from_u64(0), 1, 0, 0), 0).to_vec();
+    let mut bytes = Encoder::default()
+        .encode(&random_packets(&mut StdRng::seed_from_u64(0), 1, CaptureTime::ZERO, 0), CaptureTime::ZERO)
+        .to_vec();
     assert_eq!(check(&bytes), Ok(1));
     bytes[0] = 9;
     assert_eq!(check(&bytes), Err(SliceError::Version(9)));
@@ -191,8 +207,8 @@ fn an_unknown_version_is_named() {
 #[test]
 fn a_slice_that_is_cut_or_lengthened_is_refused() {
     let rng = &mut StdRng::seed_from_u64(2);
-    let packets = random_packets(rng, 60, 0, 1000);
-    let bytes = Encoder::default().encode(&packets, 0).to_vec();
+    let packets = random_packets(rng, 60, CaptureTime::ZERO, 1000);
+    let bytes = Encoder::default().encode(&packets, CaptureTime::ZERO).to_vec();
     assert!(check(&bytes).is_ok() && (0..bytes.len()).all(|len| check(&bytes[..len]).is_err()));
     assert!((0..=255).all(|extra| check(&[&bytes[..], &[extra]].concat()).is_err()));
 }
@@ -203,8 +219,12 @@ fn the_bytes_are_as_documented() {
     let (key, _) = FlowKey::of("10.0.0.1:50000".parse().unwrap(), "10.0.0.2:443".parse().unwrap()).unwrap();
     let plain =
         Segment { ack: 2000, len: 1400, window: 512, ttl: 64, flags: Flags::ACK, ..Segment::default() };
-    let items = [Segment { time_us: 5, seq: 1000, ..plain }, Segment { time_us: 37, seq: 2400, ..plain }];
-    let found = Encoder::default().encode(&items.map(|segment| Packet { key, segment }), 0).to_vec();
+    let items = [
+        Segment { time_us: CaptureTime::from_micros(5), seq: 1000, ..plain },
+        Segment { time_us: CaptureTime::from_micros(37), seq: 2400, ..plain },
+    ];
+    let found =
+        Encoder::default().encode(&items.map(|segment| Packet { key, segment }), CaptureTime::ZERO).to_vec();
     let (_, example) = include_str!("../../src/codec/mod.rs").split_once("```text\n").unwrap();
     let lines = example.lines().map_while(|line| Some(line.split_once("  ")?.0));
     let expected = lines.collect::<String>().replace(['/', '!', ' '], "");

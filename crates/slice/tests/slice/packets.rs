@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, Side};
+use crosstap_timing::{CaptureTime, Micros};
 use rand::prelude::*;
 
 /// The bits of [`Marks`] that have a meaning.
@@ -15,13 +16,18 @@ pub fn random_key(rng: &mut StdRng) -> FlowKey {
 
 /// Packets in time order from `start_us`, at most `max_pause_us` apart. Each field stays, or moves by
 /// an amount of any bit length in either direction, so that every width and its edges come up.
-pub fn random_packets(rng: &mut StdRng, count: usize, start_us: u64, max_pause_us: u64) -> Vec<Packet> {
+pub fn random_packets(
+    rng: &mut StdRng,
+    count: usize,
+    start_us: CaptureTime,
+    max_pause_us: u64,
+) -> Vec<Packet> {
     let mut flows: Vec<_> =
         (0..rng.random_range(1..=count.max(1))).map(|_| (random_key(rng), [Segment::default(); 2])).collect();
     let restless = rng.random_range(0.0..1.0);
     let mut time_us = start_us;
     let mut next = || {
-        time_us += rng.random_range(0..=max_pause_us) >> rng.random_range(0..20);
+        time_us += Micros::from_micros(rng.random_range(0..=max_pause_us) >> rng.random_range(0..20));
         let (key, sides) = flows.choose_mut(rng).unwrap();
         let sender = if rng.random() { Side::Low } else { Side::High };
         let last = sides[sender as usize];
@@ -64,7 +70,7 @@ pub fn by_key(packets: impl IntoIterator<Item = Packet>) -> BTreeMap<FlowKey, Ve
     map
 }
 
-pub fn decode(bytes: &[u8], step: std::ops::Range<u64>) -> impl Iterator<Item = Packet> {
+pub fn decode(bytes: &[u8], step: std::ops::Range<CaptureTime>) -> impl Iterator<Item = Packet> {
     crosstap_slice::runs(bytes, step)
         .flat_map(|run| run.segments().map(move |segment| Packet { key: run.key, segment }))
 }

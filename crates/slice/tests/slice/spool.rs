@@ -1,19 +1,22 @@
 use std::io::Cursor;
 
 use crosstap_slice::{Batch, Batcher, Sharding, SpoolError, SpoolReader, SpoolWriter};
+use crosstap_timing::{CaptureTime, MILLISECOND};
 use rand::prelude::*;
 
 use crate::packets::{ALL_MARKS, by_key, decode, random_packets};
 
 /// Some batches, their spool, and the offset at which each entry ends.
 fn spool() -> (Vec<Batch>, Vec<u8>, Vec<usize>) {
-    let mut batcher = Batcher::new(Sharding::new([0; 16], 3), 1000);
-    batcher.declare_gap(5500);
-    random_packets(&mut StdRng::seed_from_u64(1), 40, 5000, 20_000).iter().for_each(|p| batcher.push(p));
+    let mut batcher = Batcher::new(Sharding::new([0; 16], 3), MILLISECOND);
+    batcher.declare_gap(CaptureTime::from_micros(5500));
+    random_packets(&mut StdRng::seed_from_u64(1), 40, CaptureTime::from_micros(5000), 20_000)
+        .iter()
+        .for_each(|p| batcher.push(p));
     batcher.finish();
     let batches: Vec<_> = std::iter::from_fn(|| batcher.poll_batch()).collect();
     let mut bytes = Vec::new();
-    let mut writer = SpoolWriter::new(&mut bytes, 1000).unwrap();
+    let mut writer = SpoolWriter::new(&mut bytes, MILLISECOND).unwrap();
     let mut ends = vec![writer.get_mut().len()];
     for batch in &batches {
         ends.push(ends[ends.len() - 1] + writer.append(batch).unwrap() as usize);
@@ -25,7 +28,7 @@ fn spool() -> (Vec<Batch>, Vec<u8>, Vec<usize>) {
 fn read(bytes: &[u8]) -> (Vec<Batch>, Result<(), SpoolError>) {
     let mut batches = Vec::new();
     let outcome = SpoolReader::new(Cursor::new(bytes)).and_then(|mut reader| {
-        assert_eq!(reader.step_us(), 1000);
+        assert_eq!(reader.step_us(), MILLISECOND);
         while let Some(entry) = reader.next_entry()? {
             batches.push(reader.read(&entry)?);
         }
@@ -102,8 +105,9 @@ fn assert_holds(spool: &[u8], listing: &str) {
             let last = [s.mss, s.ip_id, s.marks.0.into()].map(u32::from);
             let numbers =
                 [&[s.seq, s.ack, s.ts_val, s.ts_ecr, s.len][..], &small, &[s.sack_start, s.sack_end], &last];
-            let fields =
-                Vec::from_iter([s.time_us].into_iter().chain(numbers.concat().into_iter().map(u64::from)));
+            let fields = Vec::from_iter(
+                [s.time_us.as_micros()].into_iter().chain(numbers.concat().into_iter().map(u64::from)),
+            );
             assert_eq!(lines.next(), Some(format!("{} {fields:x?}", key.endpoint(s.sender))));
         }
     }

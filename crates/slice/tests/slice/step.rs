@@ -3,6 +3,7 @@
 use crosstap_packet::batch::Run;
 use crosstap_packet::{Flags, Marks, Packet, Parser, Segment, Side, vector_levels};
 use crosstap_slice::{Sharding, Sorter, StepSorter, WINDOW_US};
+use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
 
@@ -57,8 +58,16 @@ fn every_nearly_ordinary_packet_stays_whole() {
 fn sorted_rows_give_back_each_keys_packets_in_order() {
     let mut sorter = Sorter::default();
     for seed in 0..200 {
-        let packets = random_packets(&mut StdRng::seed_from_u64(seed), seed as usize, 7, seed % 4);
-        let runs = sorter.sort_packets(&packets, 5).runs(5).map(|(key, run)| (key.flow_key(), run));
+        let packets = random_packets(
+            &mut StdRng::seed_from_u64(seed),
+            seed as usize,
+            CaptureTime::from_micros(7),
+            seed % 4,
+        );
+        let runs = sorter
+            .sort_packets(&packets, CaptureTime::from_micros(5))
+            .runs(CaptureTime::from_micros(5))
+            .map(|(key, run)| (key.flow_key(), run));
         assert_eq!(by_key(packets), runs.collect(), "seed {seed}");
     }
 }
@@ -76,9 +85,10 @@ fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
             directions.push(Packet { key, segment });
         }
     }
-    let (mut time_us, pace_us) = (rng.random_range(0..1 << 51), 1 << rng.random_range(0..12));
+    let (mut time_us, pace_us) =
+        (CaptureTime::from_micros(rng.random_range(0..1 << 51)), 1 << rng.random_range(0..12));
     let mut next = || {
-        time_us += rng.random_range(0..pace_us);
+        time_us += Micros::from_micros(rng.random_range(0..pace_us));
         let packet = directions.choose_mut(rng).unwrap();
         let last = &mut packet.segment;
         let mut noise = || match rng.random_bool(restless / 4.0) {
@@ -97,7 +107,10 @@ fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
             ip_id: last.ip_id.wrapping_add(250),
             window: u16::from(noise() == 0),
             flags: Flags(
-                Flags::ACK.0 ^ noise() as u8 ^ (Flags::SYN.0 * u8::from(time_us % WINDOW_US < 2 * pace_us)),
+                Flags::ACK.0
+                    ^ noise() as u8
+                    ^ (Flags::SYN.0
+                        * u8::from(time_us.since_zero() % WINDOW_US < Micros::from_micros(2 * pace_us))),
             ),
             ttl: noise() as u8,
             marks: Marks(last.marks.0 & 3 ^ noise() as u8 & 0x1f),

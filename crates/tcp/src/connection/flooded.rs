@@ -3,13 +3,14 @@
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{Direction, Path, Record, Taps};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::{Connection, FullState, SeenFlags, State};
 use crate::stored::{Reader, Stored};
 use crate::{Bound, Packets, Rules};
 
 /// A flood is over after a pause of this length.
-const FLOOD_PAUSE_US: u64 = 250_000;
+const FLOOD_PAUSE_US: Micros = Micros::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Flooded {
@@ -51,8 +52,8 @@ impl Connection {
 
 /// Whether a flood that was last seen at `last_us` takes a segment at `now_us`.
 #[inline]
-pub fn flood_goes_on(last_us: u64, now_us: u64, rules: &Rules) -> bool {
-    now_us.saturating_sub(last_us) < FLOOD_PAUSE_US && !rules.has_expired(last_us, now_us)
+pub fn flood_goes_on(last_us: CaptureTime, now_us: CaptureTime, rules: &Rules) -> bool {
+    now_us.saturating_since(last_us) < FLOOD_PAUSE_US && !rules.has_expired(last_us, now_us)
 }
 
 impl Flooded {

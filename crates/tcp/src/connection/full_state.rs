@@ -1,6 +1,7 @@
 //! The full state of a connection: both directions, and the timing between them.
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+use crosstap_timing::CaptureTime;
 
 use crate::Rules;
 use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
@@ -15,11 +16,11 @@ const TIMELY_SIDE_US: i32 = 1_000;
 /// A connection that needs more than a [`crate::HalfOpen`] can hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FullState {
-    pub last_us: u64,
+    pub last_us: CaptureTime,
     /// Indexed by [`Side`].
     pub halves: [HalfConnection; 2],
     pub rtt: Rtt,
-    pub first_us: u64,
+    pub first_us: CaptureTime,
     /// Present in a later piece. Its halves then have positions before they have sightings.
     pub resumed: Option<Box<Resumed>>,
 }
@@ -33,7 +34,7 @@ pub struct PairMut<'a> {
 }
 
 impl FullState {
-    pub fn starting_at(time_us: u64) -> FullState {
+    pub fn starting_at(time_us: CaptureTime) -> FullState {
         FullState { first_us: time_us, last_us: time_us, ..FullState::default() }
     }
 

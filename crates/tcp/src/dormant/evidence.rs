@@ -5,6 +5,7 @@
 //! begins a record of its own, which is ambiguous.
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+use crosstap_timing::Micros;
 
 use super::{MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, Resumed};
 use crate::Rules;
@@ -13,7 +14,7 @@ use crate::fit::CLOSE;
 use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, SegmentExt, SeqNumber};
 
 /// The fastest timestamp clocks, with a tick of a microsecond, seem to go back after 35 minutes.
-const TIMESTAMPS_RISE_US: u64 = 1_800_000_000;
+const TIMESTAMPS_RISE_US: Micros = Micros::from_secs(1_800);
 
 /// Where a number lies in the stream that it refers to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,7 +47,7 @@ impl FullState {
             let repeats_answer = acks
                 && sender.may_repeat_answer()
                 && segment.seq() == sender.stream.start
-                && segment.time_us.saturating_sub(origin.first_us) <= MAX_HANDSHAKE_US;
+                && segment.time_us.saturating_since(origin.first_us) <= MAX_HANDSHAKE_US;
             return (is_attempt || repeats_answer) && self.mismatch(tap, segment, rules) == Some(0);
         }
         let seq =

@@ -1,6 +1,7 @@
 //! The dormant form of a connection's two directions.
 
 use crosstap_packet::{Side, TapId};
+use crosstap_timing::Micros;
 
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::vantages::Vantages;
@@ -28,7 +29,7 @@ const LASTING: SeenFlags = SeenFlags::POSITION
     .union(SeenFlags::FALSE_SACK);
 
 /// Every rule treats longer silences alike, and a [`ShortTime`] can hold this one.
-const LONGEST_SILENCE_US: u64 = 600_000_000;
+const LONGEST_SILENCE_US: Micros = Micros::from_secs(600);
 /// A direction's own silence is kept in units of about a second.
 const SILENCE_BITS: u32 = 20;
 
@@ -86,7 +87,7 @@ impl FullState {
     /// Fills in the halves of a new state, whose first segment ends a silence of `silence_us`.
     pub(super) fn get_dormant_halves(
         &mut self,
-        silence_us: u64,
+        silence_us: Micros,
         detail: Detail,
         input: &mut Reader,
     ) -> Option<()> {
@@ -147,15 +148,16 @@ impl HalfConnection {
     fn get_dormant(
         &mut self,
         now_us: ShortTime,
-        silence_us: u64,
+        silence_us: Micros,
         peer: &Stream,
         detail: Detail,
         input: &mut Reader,
     ) -> Option<()> {
         let (own_silence, (tap, mss)): (u32, (TapId, _)) = Stored::get(input)?;
-        let silence_us = silence_us.saturating_add(u64::from(own_silence) << SILENCE_BITS);
+        let silence_us =
+            silence_us.saturating_add(Micros::from_micros(u64::from(own_silence) << SILENCE_BITS));
         (self.last_us, self.tap, self.traits) =
-            (now_us - silence_us.min(LONGEST_SILENCE_US) as u32, tap, Traits::of(Mss(mss)));
+            (now_us - silence_us.min(LONGEST_SILENCE_US).as_narrow(), tap, Traits::of(Mss(mss)));
         if self.has(SeenFlags::ACK) {
             let (first_ack, ack) = Stored::get(input)?;
             (self.first_ack, self.ack) = (peer.start.offset_by(first_ack), peer.next.offset_by(ack));

@@ -13,6 +13,7 @@ mod pieces;
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, PartialScope, Record};
+use crosstap_timing::CaptureTime;
 
 pub use self::attempt::Attempt;
 use self::half::Detail;
@@ -33,7 +34,7 @@ use crate::{Connection, Rules};
 pub struct DormantState<'a> {
     pub bytes: &'a [u8],
     pub version: u8,
-    pub last_seen_us: u64,
+    pub last_seen_us: CaptureTime,
 }
 
 impl DormantState<'_> {
@@ -70,7 +71,7 @@ impl DormantState<'_> {
     }
 
     /// The state of its next piece, before that one's first segment at `now_us`.
-    fn wake(self, now_us: u64, detail: Detail) -> Option<Connection> {
+    fn wake(self, now_us: CaptureTime, detail: Detail) -> Option<Connection> {
         let input = &mut Reader { bytes: self.bytes, version: self.version };
         let origin = Origin::get_before(self.last_seen_us, input)?;
         let mut full = FullState::starting_at(now_us);
@@ -78,7 +79,7 @@ impl DormantState<'_> {
             // The route may have changed, so it is not a sample.
             full.rtt.note_handshake(rtt_us, false);
         }
-        let silence_us = now_us.saturating_sub(self.last_seen_us);
+        let silence_us = now_us.saturating_since(self.last_seen_us);
         full.get_dormant_halves(silence_us, detail, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
         let (earlier_taps, attempt) = Stored::get(input)?;
@@ -129,7 +130,7 @@ impl Connection {
 
     /// The last packet of the piece before this one.
     #[inline]
-    pub fn silent_since_us(&self) -> Option<u64> {
+    pub fn silent_since_us(&self) -> Option<CaptureTime> {
         Some(self.first_seen_us().saturating_sub(self.resumed()?.silence_us))
     }
 

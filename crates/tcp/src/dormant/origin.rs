@@ -2,6 +2,7 @@
 
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Handshake, PartialReasons, Path, Record};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::Attempt;
 use crate::connection::{FullState, SeenFlags};
@@ -11,7 +12,7 @@ use crate::stored::{Reader, Stored};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Origin {
     /// When the first piece began.
-    pub(super) first_us: u64,
+    pub(super) first_us: CaptureTime,
     pub client: Side,
     /// `None` if the roles are guessed.
     client_isn: Option<u32>,
@@ -23,7 +24,7 @@ pub struct Origin {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resumed {
     pub origin: Origin,
-    pub(super) silence_us: u64,
+    pub(super) silence_us: Micros,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
     pub(super) earlier_taps: Vec<TapId>,
@@ -44,12 +45,12 @@ impl Origin {
         self.client_isn.is_some()
     }
 
-    pub(super) fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
-        (now_us.wrapping_sub(self.first_us), self.client).put(out);
+    pub(super) fn put_before(&self, now_us: CaptureTime, out: &mut Vec<u8>) {
+        (now_us.wrapping_since(self.first_us), self.client).put(out);
         (self.client_isn, u32::from(self.reasons.0)).put(out);
     }
 
-    pub(super) fn get_before(now_us: u64, input: &mut Reader) -> Option<Origin> {
+    pub(super) fn get_before(now_us: CaptureTime, input: &mut Reader) -> Option<Origin> {
         let (age_us, client) = Stored::get(input)?;
         let (client_isn, reasons): (_, u32) = Stored::get(input)?;
         let reasons = PartialReasons(reasons.try_into().ok()?);
@@ -64,7 +65,7 @@ impl Resumed {
             + self.attempt.as_deref().map_or(0, Attempt::heap_bytes)
     }
 
-    pub fn put_before(&self, now_us: u64, out: &mut Vec<u8>) {
+    pub fn put_before(&self, now_us: CaptureTime, out: &mut Vec<u8>) {
         self.origin.put_before(now_us, out);
         self.silence_us.put(out);
         self.positions.iter().for_each(|position| position.put(out));
@@ -72,7 +73,7 @@ impl Resumed {
         self.attempt.put(out);
     }
 
-    pub fn get_before(now_us: u64, input: &mut Reader) -> Option<Resumed> {
+    pub fn get_before(now_us: CaptureTime, input: &mut Reader) -> Option<Resumed> {
         let origin = Origin::get_before(now_us, input)?;
         let silence_us = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];

@@ -1,17 +1,18 @@
 //! Which connections are worth remembering when their record closes.
 
 use crosstap_record::{Ending, Record};
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::{Connection, Rules};
 
 /// No stack waits longer between two SYNs or SYN-ACKs: Linux caps its timer at 120 s, and may fire an eighth late.
-pub const MAX_RETRY_SILENCE_US: u64 = 136_000_000;
+pub const MAX_RETRY_SILENCE_US: Micros = Micros::from_secs(136);
 /// An attempt's earlier pieces speak for another retry only this long after its first try: Linux's eighth is due after
 /// 127 s, and may be an eighth late. With no limit, one missed try could change records for ever.
-pub const MAX_BACK_OFF_US: u64 = 144_000_000;
+pub const MAX_BACK_OFF_US: Micros = Micros::from_secs(144);
 /// So no try shows a connection to be older than this, unless it follows a burst of tries that is known by itself.
-pub const MAX_HANDSHAKE_US: u64 = MAX_BACK_OFF_US + MAX_RETRY_SILENCE_US;
+pub const MAX_HANDSHAKE_US: Micros = MAX_BACK_OFF_US.plus(MAX_RETRY_SILENCE_US);
 
 impl Connection {
     /// Whether its ending leaves room for more packets. A FIN that no tap showed may not have been sent: with one
@@ -47,7 +48,7 @@ const FASTEST_BACK_OFF: u64 = 4;
 
 /// False if no retry [is due](is_retry_due) of a first piece whose packets span `span_us`.
 #[inline]
-pub fn may_retry_late(span_us: u64, rules: &Rules) -> bool {
+pub fn may_retry_late(span_us: Micros, rules: &Rules) -> bool {
     span_us.saturating_mul(FASTEST_BACK_OFF) >= rules.idle_timeout_us
 }
 
@@ -56,10 +57,10 @@ pub fn may_retry_late(span_us: u64, rules: &Rules) -> bool {
 /// its first. Earlier pieces count only if they began at `known_since_us` or later, where the resume window of its
 /// last packet starts.
 #[inline]
-pub fn is_retry_due(record: &Record, known_since_us: u64, rules: &Rules) -> bool {
+pub fn is_retry_due(record: &Record, known_since_us: CaptureTime, rules: &Rules) -> bool {
     let since_us = known_since_us.max(record.last_seen_us.saturating_sub(MAX_BACK_OFF_US));
     let first_us = record.resumed_from_us.filter(|&first_us| first_us >= since_us);
-    let span_us = record.last_seen_us.saturating_sub(first_us.unwrap_or(record.first_seen_us));
+    let span_us = record.last_seen_us.saturating_since(first_us.unwrap_or(record.first_seen_us));
     let longest_wait_us = match record.c2s.packets.max(record.s2c.packets) {
         ..=2 => span_us.saturating_mul(FASTEST_BACK_OFF),
         3..=4 => span_us.saturating_mul(2),

@@ -2,6 +2,7 @@
 
 use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::Record;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::{DormantState, is_retry_due};
 use crate::{Connection, Rules, STATE_VERSION, Siblings};
@@ -23,12 +24,13 @@ impl Pieces {
     }
 
     /// A piece's dormant form, if it is dormant at `now_us`.
-    fn dormant(&self, member: usize, now_us: u64, rules: &Rules) -> Option<Vec<u8>> {
+    fn dormant(&self, member: usize, now_us: CaptureTime, rules: &Rules) -> Option<Vec<u8>> {
         let (piece, is_resumed) = &self.all[member];
-        let closed_for_us = now_us.checked_sub(piece.last_seen_us().saturating_add(rules.idle_timeout_us))?;
+        let closed_for_us =
+            now_us.checked_since(piece.last_seen_us().saturating_add(rules.idle_timeout_us))?;
         let record = piece.record(&self.key, rules);
         let remembered_us = rules.idle_timeout_us.saturating_add(rules.resume_window_us);
-        let known_since_us = record.last_seen_us.saturating_add(1).saturating_sub(remembered_us);
+        let known_since_us = record.last_seen_us.saturating_add(MICROSECOND).saturating_sub(remembered_us);
         let can_resume =
             piece.may_go_on() && (!piece.is_half_open() || is_retry_due(&record, known_since_us, rules));
         (can_resume && !is_resumed && closed_for_us < rules.resume_window_us).then(|| {
@@ -44,7 +46,7 @@ impl Siblings for Pieces {
         self.all.len()
     }
 
-    fn last_seen_us(&self, member: usize) -> u64 {
+    fn last_seen_us(&self, member: usize) -> CaptureTime {
         self.all[member].0.last_seen_us()
     }
 
@@ -56,7 +58,7 @@ impl Siblings for Pieces {
         edit(&mut self.all[member].0);
     }
 
-    fn remove(&mut self, member: usize, _target: usize, _now_us: u64) -> Connection {
+    fn remove(&mut self, member: usize, _target: usize, _now_us: CaptureTime) -> Connection {
         self.all.remove(member).0
     }
 

@@ -11,6 +11,7 @@ pub mod timestamps;
 mod unclaimed;
 
 use crosstap_packet::{Flags, Segment, Side, TapId};
+use crosstap_timing::Micros;
 
 use self::discontinuity::Discontinuity;
 pub use self::discontinuity::Resemblance;
@@ -39,9 +40,9 @@ const ONLY_NEAR: u32 = 1 << 26;
 const DOUBTFUL: u32 = 1 << 28;
 
 /// On one clock, a SYN is stamped at most this long after what followed it.
-const OVERTAKEN_US: u64 = 5_000;
+const OVERTAKEN_US: Micros = Micros::from_millis(5);
 /// How long a SYN waits for the other side's SYN, or for the reset of a SYN-ACK that does not match.
-pub const ANSWER_US: u64 = 1_000_000;
+pub const ANSWER_US: Micros = Micros::from_secs(1);
 
 /// How well a segment matches a connection. Greater is better: it holds the cost with its bits inverted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -223,15 +224,14 @@ impl FullState {
     /// gives that offset.
     fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
         let (sender, _) = self.pair(segment.sender);
-        let has_paused =
-            sender.has(SeenFlags::ACK) && self.silence_us(sender, segment) > rules.lag_us().into();
+        let has_paused = sender.has(SeenFlags::ACK) && self.silence_us(sender, segment) > rules.lag();
         has_paused || sender.has_vantage(tap, segment.ttl) || self.shows_shift(tap, segment, rules)
     }
 
     /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.
     fn syn_mismatch(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<u32> {
         let (sender, peer) = self.pair(segment.sender);
-        let age_us = segment.time_us.saturating_sub(self.first_us);
+        let age_us = segment.time_us.saturating_since(self.first_us);
         let acks = segment.flags.any(Flags::ACK);
         let answered_by = |answer: &HalfConnection| answer.has(SeenFlags::SYN_ACK | SeenFlags::REFUSAL);
         let same = if acks && answered_by(sender) && segment.ack() == sender.first_ack {
@@ -271,7 +271,7 @@ impl FullState {
             let (reach, max_wait_us) = if sender.taps().contains(&tap) || peer.taps().contains(&tap) {
                 (IN_SEQUENCE, OVERTAKEN_US)
             } else {
-                (if client_follows { MAX_JUMP } else { CLOSE }, rules.lag_us().into())
+                (if client_follows { MAX_JUMP } else { CLOSE }, rules.lag())
             };
             let timely = age_us <= max_wait_us
                 && skipped <= reach

@@ -1,6 +1,7 @@
 //! What a segment's TCP timestamps (RFC 7323) say about who sent it.
 
 use crosstap_packet::{Flags, Marks, Segment};
+use crosstap_timing::Micros;
 
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, Timestamp};
@@ -40,14 +41,14 @@ impl FullState {
         let is_near = |value: Timestamp, side: &HalfConnection| {
             let age_us = match side.has(SeenFlags::TIMESTAMPS) {
                 true => self.silence_us(side, segment),
-                false => segment.time_us.saturating_sub(self.first_us),
+                false => segment.time_us.saturating_since(self.first_us),
             };
             let distance = value.distance_to(side.ts_val);
-            let is_same = u64::from(distance) <= age_us.saturating_add(SLACK);
+            let is_same = u64::from(distance) <= age_us.as_micros().saturating_add(SLACK);
             let is_comparable = is_stamped
                 && value != Timestamp(0)
                 && side.ts_val != Timestamp(0)
-                && age_us <= COMPARABLE_US.into();
+                && age_us <= Micros::from_narrow(COMPARABLE_US);
             (is_comparable && (is_same || distance > SAME_CLOCK)).then_some(is_same)
         };
         let uses =

@@ -5,6 +5,7 @@
 
 use crosstap_packet::batch::KeyLanes;
 use crosstap_packet::{Flags, Segment, Side, TapId};
+use crosstap_timing::CaptureTime;
 
 use super::{IN_SEQUENCE, reach};
 use crate::connection::{FullState, SeenFlags};
@@ -37,7 +38,7 @@ impl Unclaimed {
     }
 
     /// Narrows the ranges until `sibling` fits no segment within them from `now_us` on. False if that cannot be done.
-    pub fn exclude(&mut self, sibling: &Connection, now_us: u64, rules: &Rules) -> bool {
+    pub fn exclude(&mut self, sibling: &Connection, now_us: CaptureTime, rules: &Rules) -> bool {
         if rules.has_expired(sibling.last_seen_us(), now_us) {
             return true;
         }
@@ -121,7 +122,7 @@ impl<P: Packets> Packets for Filtered<'_, P> {
     }
 
     #[inline(always)]
-    fn next_time_us(&self, bound: Bound) -> Option<u64> {
+    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
         self.packets.next_time_us(bound)
     }
 

@@ -1,6 +1,7 @@
 //! From the compact state to the full one.
 
 use crosstap_packet::{Flags, Marks, Segment};
+use crosstap_timing::CaptureTime;
 
 use super::packing::HeaderHash;
 use super::{CLIENT, HalfOpen, UNTIMED};
@@ -68,7 +69,7 @@ impl HalfOpen {
         full: &mut FullState,
         at: usize,
         round: u64,
-        time_us: u64,
+        time_us: CaptureTime,
         rules: &Rules,
     ) {
         #[cfg(test)]

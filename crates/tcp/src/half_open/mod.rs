@@ -13,6 +13,7 @@ mod record;
 mod single;
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+use crosstap_timing::{CaptureTime, Micros};
 
 use self::packing::{
     Head, HeaderHash, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, PackedHalf, REPLY_BITS, SPAN_BITS, TAP_BITS,
@@ -30,7 +31,7 @@ const CLIENT: usize = 0;
 const SERVER: usize = 1;
 /// Set in the stored length if the high bits of the taps follow. Stored since version 3.
 const HAS_HIGH_TAPS: u8 = 0x80;
-const UNTIMED: u64 = (1 << REPLY_BITS) - 1;
+const UNTIMED: Micros = Micros::from_micros((1 << REPLY_BITS) - 1);
 
 /// A connection that has shown nothing but a SYN, its answer and their retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,12 +111,12 @@ impl HalfOpen {
             Step::Refusal => is_refusal(segment),
             Step::Syn | Step::SynAck => true,
         })?;
-        if segment.time_us >> TIME_BITS != 0 || tap >> TAP_BITS != 0 {
+        if segment.time_us.as_micros() >> TIME_BITS != 0 || tap >> TAP_BITS != 0 {
             return None;
         }
         let from_server = step.half() == SERVER;
         let mut head = Head::default();
-        head.set_first_us(segment.time_us);
+        head.set_first_us(segment.time_us.as_micros());
         head.set_client_is_high(((segment.sender == Side::High) != from_server).into());
         head.set_server_first(from_server.into());
         head.set_server_last(from_server.into());
@@ -157,13 +158,13 @@ impl HalfOpen {
     }
 
     #[inline]
-    pub fn first_seen_us(&self) -> u64 {
-        self.head.first_us()
+    pub fn first_seen_us(&self) -> CaptureTime {
+        CaptureTime::from_micros(self.head.first_us())
     }
 
     #[inline]
-    pub fn last_seen_us(&self) -> u64 {
-        self.first_seen_us() + u64::from(self.span & ((1 << SPAN_BITS) - 1))
+    pub fn last_seen_us(&self) -> CaptureTime {
+        self.first_seen_us() + Micros::from_narrow(self.span & ((1 << SPAN_BITS) - 1))
     }
 
     /// Appends the state, in the format of [`crate::STATE_VERSION`]. A lone SYN takes 21 bytes.
@@ -232,12 +233,14 @@ impl HalfOpen {
 
     /// From the first packet to the other side's first one.
     #[inline]
-    fn reply_us(&self) -> u64 {
+    fn reply_us(&self) -> Micros {
         let [client, server] = self.halves;
-        u64::from(self.span >> SPAN_BITS)
-            | client.reply_part() << 4
-            | server.reply_part() << 10
-            | self.head.reply_part() << 16
+        Micros::from_micros(
+            u64::from(self.span >> SPAN_BITS)
+                | client.reply_part() << 4
+                | server.reply_part() << 10
+                | self.head.reply_part() << 16,
+        )
     }
 
     #[inline]
@@ -248,7 +251,7 @@ impl HalfOpen {
 
     /// What a segment is if its tap has already shown the direction's latest round, at most `repeat_us` ago.
     #[inline]
-    fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: u64) -> Repeat {
+    fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: Micros) -> Repeat {
         let (half, client) = (self.halves[at], self.halves[CLIENT]);
         // Only the latest TTL is kept. If that may be another tap's, a difference proves nothing. But without
         // IP IDs or timestamps, wrongly assuming a mirror would turn quick retransmissions into copies.
@@ -256,16 +259,16 @@ impl HalfOpen {
         let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == half.ttl() || may_be_mirror;
         let is_known = ![HeaderHash::UNKNOWN, HeaderHash::QUICK_RETRY].contains(&half.header_hash());
         let differs = is_known && half.header_hash() != HeaderHash::of(segment);
-        if at == CLIENT && same_ttl && differs && repeat_us <= LATE_COPY_US.into() {
+        if at == CLIENT && same_ttl && differs && repeat_us <= Micros::from_narrow(LATE_COPY_US) {
             return Repeat::Queued;
         }
-        if repeat_us <= u64::from(if same_ttl { COPY_US } else { LATE_COPY_US }) {
+        if repeat_us <= Micros::from_narrow(if same_ttl { COPY_US } else { LATE_COPY_US }) {
             return Repeat::Copy { same_ttl };
         }
-        if repeat_us <= LATE_COPY_US.into() && half.has_retried_since_quick_retry() {
+        if repeat_us <= Micros::from_narrow(LATE_COPY_US) && half.has_retried_since_quick_retry() {
             return Repeat::SecondQuickRetry;
         }
-        if repeat_us > LATE_COPY_US.into() || half.header_hash() != HeaderHash::of(segment) {
+        if repeat_us > Micros::from_narrow(LATE_COPY_US) || half.header_hash() != HeaderHash::of(segment) {
             return Repeat::Retry;
         }
         // Without IP ID or timestamp, a retry looks like a copy. One comes this soon only from a client that
@@ -289,9 +292,11 @@ impl HalfOpen {
     fn after(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<HalfOpen> {
         let step = Step::of(segment).filter(|&step| self.matches_isn(step, segment))?;
         let (mut head, mut halves, mut isns) = (self.head, self.halves, self.isns);
-        let span_us =
-            segment.time_us.checked_sub(head.first_us()).filter(|span_us| span_us >> SPAN_BITS == 0)?;
-        let since_us = segment.time_us.checked_sub(self.last_seen_us())?;
+        let span_us = segment
+            .time_us
+            .checked_since(self.first_seen_us())
+            .filter(|span_us| span_us.as_micros() >> SPAN_BITS == 0)?;
+        let since_us = segment.time_us.checked_since(self.last_seen_us())?;
         if since_us >= rules.idle_timeout_us || tap >> TAP_BITS != 0 {
             return None;
         }
@@ -330,14 +335,15 @@ impl HalfOpen {
             let repeat_us =
                 if head.server_last() == at as u64 || is_latest_round { since_us } else { half_age_us };
             let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, repeat_us) };
-            halves[at] = next_sighting(halves[at], tap, segment, repeat, waited_us <= rules.lag_us().into())?;
+            halves[at] = next_sighting(halves[at], tap, segment, repeat, waited_us <= rules.lag())?;
             head.set_client_reset(head.client_reset() | u64::from(abandons));
         }
         head.set_server_last(at as u64);
+        let reply_us = reply_us.as_micros();
         head.set_reply_part(reply_us >> 16);
         halves[SERVER].set_reply_part(reply_us >> 10);
         halves[CLIENT].set_reply_part(reply_us >> 4);
-        Some(HalfOpen { head, halves, isns, span: span_us as u32 | (reply_us as u32) << SPAN_BITS })
+        Some(HalfOpen { head, halves, isns, span: span_us.as_narrow() | (reply_us as u32) << SPAN_BITS })
     }
 }
 

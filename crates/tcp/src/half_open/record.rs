@@ -4,6 +4,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, PartialReasons, Path, Record, Taps};
+use crosstap_timing::Micros;
 
 use super::packing::PackedHalf;
 use super::{HalfOpen, UNTIMED};
@@ -47,7 +48,7 @@ impl HalfOpen {
             client: self.client(),
             isns: isns.map(|isn| isn.0),
             first_seen_us: self.first_seen_us(),
-            span_us: (self.last_seen_us() - self.first_seen_us()) as u32,
+            span_us: (self.last_seen_us() - self.first_seen_us()).as_narrow(),
             server_rtt_us: server_rtt_us.unwrap_or(0),
             rtt_taps: [client.tap(0), server.tap(0)],
             taps,
@@ -61,10 +62,11 @@ impl HalfOpen {
             return None;
         }
         if head.server_first() == 0 {
-            return Some(reply_us as i32);
+            return Some(reply_us.as_narrow().cast_signed());
         }
-        let credible = (client.tap(0) != server.tap(0) || reply_us == 0) && reply_us <= rules.lag_us().into();
-        credible.then_some(-(reply_us as i32))
+        let credible =
+            (client.tap(0) != server.tap(0) || reply_us == Micros::ZERO) && reply_us <= rules.lag();
+        credible.then_some(-reply_us.as_narrow().cast_signed())
     }
 }
 

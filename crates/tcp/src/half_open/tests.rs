@@ -1,10 +1,14 @@
 use crosstap_packet::FlowKey;
+use crosstap_timing::{CaptureTime, Micros};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use super::*;
 
-const RULES: Rules =
-    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::from_millis(250),
+};
 
 #[test]
 fn the_compact_record_and_fit_equal_those_of_the_full_state() {
@@ -24,7 +28,16 @@ fn the_compact_record_and_fit_equal_those_of_the_full_state() {
             };
             time_us += [0, 30, 20_000, 400_000, 1_000_000, 5_000_000][rng.random_range(0..6)];
             let (tap, ttl) = (rng.random_range(0..3), rng.random_range(63..65));
-            let segment = Segment { time_us, flags, sender, seq, ack, ttl, window: 9, ..Segment::default() };
+            let segment = Segment {
+                time_us: CaptureTime::from_micros(time_us),
+                flags,
+                sender,
+                seq,
+                ack,
+                ttl,
+                window: 9,
+                ..Segment::default()
+            };
             let before = half_open;
             match &mut half_open {
                 None => half_open = HalfOpen::open(tap, &segment, &RULES),
@@ -59,7 +72,7 @@ fn assert_outline_answers_alike(state: &HalfOpen, rng: &mut StdRng) {
     let (seq, ack) = (number(), number());
     let seq = if rng.random_ratio(1, 8) { 0 } else { seq };
     let segment = Segment {
-        time_us: state.last_seen_us() + [0, 20_000, 2_000_000][rng.random_range(0..3)],
+        time_us: state.last_seen_us() + Micros::from_millis([0, 20, 2_000][rng.random_range(0..3)]),
         flags: Flags(rng.random::<u8>() & (Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK).0),
         sender: if rng.random() { Side::Low } else { Side::High },
         len: rng.random_range(0..2) * 100,
@@ -92,8 +105,16 @@ fn the_numbers_of_the_taps_change_nothing_else() {
             };
             time_us += [0, 30, 20_000, 1_000_000][rng.random_range(0..4)];
             let (tap, ip_id) = (rng.random_range(0..4), rng.random_range(0..3));
-            let segment =
-                Segment { time_us, flags, sender, seq, ack, ip_id, window: 9, ..Segment::default() };
+            let segment = Segment {
+                time_us: CaptureTime::from_micros(time_us),
+                flags,
+                sender,
+                seq,
+                ack,
+                ip_id,
+                window: 9,
+                ..Segment::default()
+            };
             for (half_open, tap) in pair.iter_mut().zip([tap, HIGH[usize::from(tap)]]) {
                 match half_open {
                     None => *half_open = HalfOpen::open(tap, &segment, &RULES),

@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use crosstap_packet::batch::{Column, Columns, SLOTS, WIDTH, misc, shape};
 use crosstap_packet::{Flags, Marks, Side, set_bits};
+use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch};
 
@@ -193,7 +194,8 @@ impl<S: Simd> Span<'_, S> {
 /// of those that it passes.
 #[inline(never)]
 fn find_copy(columns: &mut Columns, first: usize, doubted: u64) -> Option<usize> {
-    let fingerprint = |columns: &Columns, slot| Fingerprint::of(&columns.segment(slot, Side::Low, 0));
+    let fingerprint =
+        |columns: &Columns, slot| Fingerprint::of(&columns.segment(slot, Side::Low, CaptureTime::ZERO));
     let mut known = None;
     set_bits(doubted).find(|&at| {
         let (slot, own) = (first + at, fingerprint(columns, first + at));

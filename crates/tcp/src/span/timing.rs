@@ -7,6 +7,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_packet::batch::{Column, WIDTH};
 use crosstap_packet::{Flags, Segment, Side};
+use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 
@@ -195,7 +196,8 @@ impl PairMut<'_> {
         // Its class has proved the flags and the bound on the length, and saying so lets the compiler drop rules. The
         // timing reads no other fields, and only the low half of the time.
         let Segment { seq, ack, ts_val, ts_ecr, len, marks, .. } = span.segment(slot);
-        let (time_us, len, sender) = (span.time_us(slot).0.into(), len % (1 << SWEEP_BITS), self.side);
+        let time_us = CaptureTime::from_micros(span.time_us(slot).0.into());
+        let (len, sender) = (len % (1 << SWEEP_BITS), self.side);
         let segment = Segment {
             time_us,
             seq,

@@ -5,6 +5,8 @@
 
 use std::hint::select_unpredictable as select;
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use super::flat::{COMMON_GROUPS, FlatReader, FlatState, Group, join, split};
 use super::{unzigzag, zigzag};
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
@@ -26,8 +28,8 @@ const MOST_PHANTOM_BYTES: u32 = 2;
 
 impl FlatState {
     /// Makes it what most connections are near at `now_us`. Whole states are stored as their change from that.
-    pub fn set_typical(&mut self, now_us: u64) {
-        let (low, high) = split(now_us);
+    pub fn set_typical(&mut self, now_us: CaptureTime) {
+        let (low, high) = split(now_us.as_micros());
         let (loss, fixed) = ([0, 0, 0, MOST_PHANTOM_BYTES, 0, 0, 0, 0], [0, 0, 0, 0, 0, 0, 0, zigzag(1)]);
         self.clear();
         self.groups.extend([
@@ -51,8 +53,8 @@ impl FullState {
     #[inline]
     pub fn flatten(&self, kind: u32, flat: &mut FlatState) {
         let ([low, high], now_us) = (&self.halves, ShortTime::of(self.last_us));
-        let (first_us, first_high) = split(self.first_us);
-        let (span_us, span_high) = split(self.last_us.wrapping_sub(self.first_us));
+        let (first_us, first_high) = split(self.first_us.as_micros());
+        let (span_us, span_high) = split(self.last_us.wrapping_since(self.first_us).as_micros());
         let ([sum, count, highest, lowest, min, max], [sum_high, handshake, low_side, high_side]) =
             self.rtt.lanes();
         let kind = kind | if self.resumed.is_some() { IS_RESUMED } else { 0 };
@@ -75,8 +77,8 @@ impl FullState {
             std::array::from_fn(|_| input.group());
         let [span_us, sum, count, highest, lowest, min, max, _] = busy;
         let [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind] = fixed;
-        let first_us = join(first_us, first_high);
-        let last_us = first_us.wrapping_add(join(span_us, span_high));
+        let first_us = CaptureTime::from_micros(join(first_us, first_high));
+        let last_us = first_us.wrapping_add(Micros::from_micros(join(span_us, span_high)));
         let rtt = Rtt::from_lanes(
             [sum, count, highest, lowest, min, max],
             [sum_high, handshake, low_side, high_side],

@@ -16,6 +16,7 @@ mod widths;
 use std::collections::VecDeque;
 
 use crosstap_packet::Side;
+use crosstap_timing::{CaptureTime, Micros};
 
 use crate::seq::{SeqNumber, ShortTime, Timestamp};
 
@@ -187,6 +188,23 @@ macro_rules! stored_as_u32 {
     )*};
 }
 stored_as_u32!(SeqNumber, ShortTime, Timestamp);
+
+macro_rules! stored_as_micros {
+    ($($name:ident),*) => {$(
+        impl Stored for $name {
+            #[inline]
+            fn put(&self, out: &mut Vec<u8>) {
+                self.as_micros().put(out);
+            }
+
+            #[inline]
+            fn get(input: &mut Reader) -> Option<$name> {
+                u64::get(input).map($name::from_micros)
+            }
+        }
+    )*};
+}
+stored_as_micros!(CaptureTime, Micros);
 
 impl Stored for bool {
     #[inline]

@@ -1,5 +1,7 @@
 //! Reads a connection's full state as versions 1 and 2 stored it: its fields in order.
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use super::{Reader, Stored, get_array};
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::vantages::Vantages;
@@ -10,7 +12,7 @@ use crate::sequence::{Mss, Stream};
 
 impl FullState {
     pub fn get_old(input: &mut Reader) -> Option<FullState> {
-        let (first_us, span_us): (u64, u64) = Stored::get(input)?;
+        let (first_us, span_us): (CaptureTime, Micros) = Stored::get(input)?;
         let last_us = first_us.wrapping_add(span_us);
         let rtt = Rtt::get_old(input)?;
         let (low, high) = (Stream::get_old(input)?, Stream::get_old(input)?);

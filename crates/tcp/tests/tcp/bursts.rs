@@ -2,6 +2,7 @@
 
 use crosstap_packet::Marks;
 use crosstap_record::{Direction, PartialReason, Record};
+use crosstap_timing::MICROSECOND;
 use rand::prelude::*;
 
 use crate::script::*;
@@ -20,7 +21,10 @@ fn counts(direction: &Direction) -> (u64, u64, Option<u32>) {
 fn a_burst_is_timed_and_ends_with_its_last_packet() {
     let sightings = after_handshake(upload(50.0, 0.1, 40));
     let record = record(&sightings);
-    assert_eq!((record.rtt_min_us, record.last_seen_us - record.first_seen_us), (Some(40_000), 63_900));
+    assert_eq!(
+        (record.rtt_min_us, record.last_seen_us - record.first_seen_us),
+        (Some(40_000), 63_900 * MICROSECOND)
+    );
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
 use crosstap_tcp::{Bound, Connection, Rules, Siblings};
+use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
 use crate::random::{self, seeds};
@@ -159,8 +160,11 @@ fn no_record_depends_on_where_the_short_times_wrap() {
     for (seed, mut rng) in seeds() {
         let sent = if rng.random() { exchange(&mut rng) } else { conversation(&mut rng) };
         let sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
-        let wrap_us = sent[0].segment.time_us.saturating_add_signed(rng.random_range(-700_000..700_000));
-        let shift_us = wrap_us.next_multiple_of(1 << 32) - wrap_us;
+        let wrap_us = sent[0]
+            .segment
+            .time_us
+            .saturating_add_signed(SignedMicros::from_micros(rng.random_range(-700_000..700_000)));
+        let shift_us = wrap_us.ceil(Micros::from_micros(1 << 32)) - wrap_us;
         let later = |sighting: &Sighting| sighting.with(|segment| segment.time_us += shift_us);
         let mut shifted = records(&sightings.iter().map(later).collect::<Vec<_>>());
         for record in &mut shifted {
@@ -174,24 +178,28 @@ fn no_record_depends_on_where_the_short_times_wrap() {
 /// With a long idle timeout, or while the other direction goes on, a silence can outlast those 32 bits.
 #[test]
 fn no_record_depends_on_how_many_hours_a_silence_lasts() {
-    let rules = Rules { idle_timeout_us: u64::MAX, ..RULES };
+    let rules = Rules { idle_timeout_us: Micros::MAX, ..RULES };
     for (seed, mut rng) in seeds() {
         let sent = if rng.random() { exchange(&mut rng) } else { conversation(&mut rng) };
         let mut sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
         sightings.sort_by_key(|sighting| sighting.segment.time_us);
         let before = rng.random_range(0..=sightings.len());
-        let with_silence = |silence_us: u64| {
+        let with_silence = |silence_us: Micros| {
             let mut connections = Vec::<Connection>::new();
             for (at, Sighting { tap, segment }) in sightings.iter().enumerate() {
-                let time_us = segment.time_us + if at < before { 0 } else { silence_us };
+                let time_us = segment.time_us + if at < before { Micros::ZERO } else { silence_us };
                 connections.place(*tap, &Segment { time_us, ..*segment }, &rules);
             }
-            let untimed = |record| Record { first_seen_us: 0, last_seen_us: 0, ..record };
+            let untimed = |record| Record {
+                first_seen_us: CaptureTime::ZERO,
+                last_seen_us: CaptureTime::ZERO,
+                ..record
+            };
             connections.iter().map(|connection| untimed(connection.record(&KEY, &rules))).collect::<Vec<_>>()
         };
-        let expected = with_silence(1_600_000_000);
-        for silence_us in [1 << 31, 1 << 32, 60 << 32] {
-            assert_eq!(with_silence(silence_us), expected, "seed {seed}, {silence_us}");
+        let expected = with_silence(1_600 * SECOND);
+        for silence_us in [1 << 31, 1 << 32, 60 << 32].map(Micros::from_micros) {
+            assert_eq!(with_silence(silence_us), expected, "seed {seed}, {silence_us:?}");
         }
     }
 }

@@ -1,6 +1,7 @@
 //! What it takes for a segment to join a connection, and the mark on records for which that is in doubt.
 
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
+use crosstap_timing::MILLISECOND;
 
 use crate::script::*;
 
@@ -156,7 +157,7 @@ fn two_directions_that_start_apart_become_one_record_once_they_meet() {
     seen.retain(|sighting| sighting.segment.time_us >= started_us);
     assert_eq!(outline(&seen), [(Handshake::Midstream, 29, 40, false)]);
 
-    seen.retain(|sighting| sighting.segment.time_us < started_us + 50_000);
+    seen.retain(|sighting| sighting.segment.time_us < started_us + 50 * MILLISECOND);
     assert_eq!(outline(&seen), [(Handshake::Midstream, 0, 3, true), (Handshake::Midstream, 2, 0, true)]);
 }
 

@@ -3,6 +3,7 @@
 use crosstap_packet::{Side, TapId};
 use crosstap_record::{Fate, Passage, Passages, Record};
 use crosstap_tcp::{BookedDirection, Connection, Siblings};
+use crosstap_timing::{CaptureTime, MILLISECOND};
 
 use crate::script::*;
 
@@ -55,7 +56,8 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
         let record = connections[0].record(&KEY, &RULES);
         let direction = if sender == Side::Low { record.c2s } else { record.s2c };
         let packets = direction.packets - std::mem::replace(&mut booked_packets, direction.packets);
-        let open_after_us = if number == periods.len() { u64::MAX } else { connections[0].last_seen_us() };
+        let open_after_us =
+            if number == periods.len() { CaptureTime::MAX } else { connections[0].last_seen_us() };
         let counts_loss = direction.lost_between_taps.is_some();
         let passages =
             connections[0].passages(BookedDirection { sender, packets, counts_loss, open_after_us }, &RULES);
@@ -146,7 +148,7 @@ fn a_link_that_carries_only_acknowledgements_stops_them_too() {
     let before = start(&[]).into_iter().flat_map(acks_through_c).collect();
     let answers = stall(&[]).into_iter().zip(11..).map(|(sighting, count)| {
         let mut answer = ack(0.0, count.min(22)).id(count as u16);
-        answer.segment.time_us = sighting.segment.time_us + 20_000;
+        answer.segment.time_us = sighting.segment.time_us + 20 * MILLISECOND;
         answer
     });
     let (booked, _) = book(Side::High, &[before, answers.chain(stall(&[])).collect()]);

@@ -3,12 +3,16 @@
 use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
 use crosstap_tcp::{Pieces, Rules, Siblings};
+use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
-pub const RULES: Rules =
-    Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+pub const RULES: Rules = Rules {
+    idle_timeout_us: Micros::from_secs(18),
+    resume_window_us: Micros::from_secs(600),
+    max_skew_us: Micros::from_millis(250),
+};
 /// The client 10.0.0.1:40000, then the server 10.0.0.2:443.
 pub const KEY: FlowKey = FlowKey::V4([10, 0, 0, 1, 0x9c, 0x40, 10, 0, 0, 2, 1, 0xbb]);
-const EPOCH_US: u64 = 1_800_000_000_000_000;
+const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 /// The taps that the client's and the server's segments cross unless a test says otherwise.
 pub const A: TapId = 0;
@@ -64,7 +68,10 @@ impl Sighting {
     }
 
     pub fn later(self, ms: f64) -> Sighting {
-        self.with(|segment| segment.time_us = segment.time_us.wrapping_add_signed((ms * 1e3).round() as i64))
+        self.with(|segment| {
+            segment.time_us =
+                segment.time_us.saturating_add_signed(SignedMicros::from_micros((ms * 1e3).round() as i64))
+        })
     }
 
     pub fn stamped(self, ts_val: u32, ts_ecr: u32) -> Sighting {
@@ -87,7 +94,7 @@ impl Sighting {
     }
 
     pub fn ms(&self) -> f64 {
-        self.segment.time_us.wrapping_sub(EPOCH_US).cast_signed() as f64 / 1e3
+        self.segment.time_us.signed_since(EPOCH_US).as_micros() as f64 / 1e3
     }
 
     /// The same packet one router further on.
@@ -115,7 +122,9 @@ pub fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> 
         match headers {
             Headers::Bare => sighting,
             Headers::Ids => sighting.id(*id),
-            Headers::Timestamps => sighting.stamped((sighting.segment.time_us / 1_000) as u32, 0),
+            Headers::Timestamps => {
+                sighting.stamped(sighting.segment.time_us.since_zero().as_millis() as u32, 0)
+            }
         }
     };
     sightings.into_iter().map(dress).collect()

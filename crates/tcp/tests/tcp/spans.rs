@@ -6,6 +6,7 @@ use crosstap_capture::CaptureFile;
 use crosstap_packet::batch::{KeyLanes, KeyPackets, SegmentBatch};
 use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parser, Segment, Side, TapId, vector_levels};
 use crosstap_tcp::{Bound, Connection, Packets, Rules};
+use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Profile, Traffic};
 use rand::prelude::*;
 
@@ -28,7 +29,7 @@ impl Packets for Counting<'_> {
         self.0.left()
     }
 
-    fn next_time_us(&self, bound: Bound) -> Option<u64> {
+    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
         self.0.next_time_us(bound)
     }
 
@@ -171,7 +172,8 @@ fn transfer(rng: &mut StdRng) -> Vec<Sighting> {
     for Sighting { segment, .. } in &mut sent {
         segment.seq = segment.seq.wrapping_add(numbers[segment.sender as usize]);
         segment.ack = segment.ack.wrapping_add(numbers[segment.sender.other() as usize]);
-        segment.time_us = segment.time_us - start_us + u64::from(time_us) + (1 << 40);
+        segment.time_us =
+            CaptureTime::from_micros(u64::from(time_us) + (1 << 40)) + (segment.time_us - start_us);
         if segment.marks.any(Marks::TIMESTAMPS) {
             (segment.ts_val, segment.ts_ecr) =
                 (segment.ts_val.wrapping_add(stamps), segment.ts_ecr.wrapping_add(stamps));
@@ -201,8 +203,8 @@ fn both_paths_agree_on_long_transfers_with_skew_and_damage() {
     let mut comparison = Comparison::default();
     for (seed, mut rng) in seeds() {
         let rules = Rules {
-            max_skew_us: *[0, 250_000].choose(&mut rng).unwrap(),
-            idle_timeout_us: *[650_000, 18_000_000, 18_000_000].choose(&mut rng).unwrap(),
+            max_skew_us: Micros::from_millis(*[0, 250].choose(&mut rng).unwrap()),
+            idle_timeout_us: Micros::from_millis(*[650, 18_000, 18_000].choose(&mut rng).unwrap()),
             ..RULES
         };
         let mut sent = transfer(&mut rng);

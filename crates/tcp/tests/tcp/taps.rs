@@ -110,7 +110,9 @@ fn taps_in_series_are_recognised_in_midstream() {
 #[test]
 fn a_route_change_opens_no_hole_and_a_retransmission_on_the_new_route_counts() {
     for offset_ms in OFFSETS_MS {
-        let stamp = |sighting: Sighting| sighting.stamped((sighting.segment.time_us / 1_000) as u32, 0);
+        let stamp = |sighting: Sighting| {
+            sighting.stamped(sighting.segment.time_us.since_zero().as_millis() as u32, 0)
+        };
         let moves = |sighting: &Sighting| {
             sighting.tap == A && sighting.segment.time_us >= data(140.0, 0).segment.time_us
         };

@@ -74,7 +74,7 @@ impl Setting {
         for mut sighting in sent {
             let (side, flags) = (sighting.segment.sender as usize, sighting.segment.flags);
             if self.stamped && !flags.any(Flags::RST) && !sighting.segment.marks.any(Marks::TIMESTAMPS) {
-                clocks[side] = (sighting.segment.time_us / 1_000) as u32 ^ (side as u32) << 30;
+                clocks[side] = sighting.segment.time_us.since_zero().as_millis() as u32 ^ (side as u32) << 30;
                 sighting =
                     sighting.stamped(clocks[side], if flags.any(Flags::ACK) { clocks[1 - side] } else { 0 });
             }

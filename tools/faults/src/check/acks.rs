@@ -6,6 +6,7 @@ use crosstap_agent::history::Event;
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::tap_buffer::AckStatus;
+use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::excuses::Excuses;
 use super::{Check, Verdict, into_run};
@@ -15,7 +16,7 @@ use crate::evidence::{Agent, Evidence, Note, Spooled};
 pub struct SliceId {
     pub tap: TapId,
     pub shard: u16,
-    pub step_us: u64,
+    pub step_us: CaptureTime,
 }
 
 impl SliceId {
@@ -80,7 +81,7 @@ pub fn check_counters(
 fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut HashMap<SliceId, Sent>) {
     let doubtful: HashSet<_> =
         evidence.spooled.iter().filter(|one| one.is_doubtful).map(SliceId::of).collect();
-    let spans_a_loss = |step_us: u64, answered_us| {
+    let spans_a_loss = |step_us: CaptureTime, answered_us| {
         let unanswered_us = step_us + evidence.step_us()..answered_us;
         evidence
             .notes
@@ -91,7 +92,7 @@ fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut
         for event in &agent.events {
             if let Event::Ack { shard, step_us, status: AckStatus::Refused, wall_us, .. } = *event
                 && excuses.unreadable_shards.contains(&shard)
-                && spans_a_loss(step_us, wall_us)
+                && spans_a_loss(step_us, wall_us.as_capture())
                 && let id = (SliceId { tap: agent.tap, shard, step_us })
                 && doubtful.contains(&id)
             {
@@ -102,7 +103,7 @@ fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut
 }
 
 fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
-    let (mut slices, mut watermark_us, tap) = (HashMap::new(), 0, agent.tap);
+    let (mut slices, mut watermark_us, tap) = (HashMap::new(), CaptureTime::ZERO, agent.tap);
     for event in &agent.events {
         match *event {
             Event::Start { .. } => {}
@@ -111,7 +112,7 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                     format!("the batches of tap {tap} do not meet at {}", into_run(evidence, from_us))
                 });
                 watermark_us = to_us;
-                let step_us = crosstap_slice::Grid::new(evidence.step_us()).floor(to_us - 1);
+                let step_us = crosstap_slice::Grid::new(evidence.step_us()).floor(to_us - MICROSECOND);
                 for &(shard, packets) in parts {
                     slices.insert(SliceId { tap, shard, step_us }, Sent { packets, lossy, ack: None });
                 }

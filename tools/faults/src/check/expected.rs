@@ -11,6 +11,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::Record;
 use crosstap_sink::Sink;
 use crosstap_slice::{Grid, Slice, runs};
+use crosstap_timing::CaptureTime;
 use crosstap_traffic::Block;
 use crosstap_verify::{PacketTimes, Summaries};
 
@@ -39,9 +40,9 @@ pub struct Expected {
     pub schedule: Schedule,
     pub owed: HashMap<FlowKey, ExpectedSightings>,
     /// By shard and tap, in order: for each slice that lost packets, the time of one of them.
-    pub lost_us: BTreeMap<(u16, TapId), Vec<u64>>,
+    pub lost_us: BTreeMap<(u16, TapId), Vec<CaptureTime>>,
     /// The same for the slices that a paused shard refused.
-    pub paused_us: BTreeMap<(u16, TapId), Vec<u64>>,
+    pub paused_us: BTreeMap<(u16, TapId), Vec<CaptureTime>>,
     /// The records and summaries of the fault-free run.
     pub reference: Vec<Record>,
     pub summaries: Summaries,
@@ -148,7 +149,11 @@ fn analyse(
     taps: Vec<Tap>,
     schedule: Schedule,
 ) -> anyhow::Result<(Vec<Record>, Summaries)> {
-    let settings = Settings { rules: schedule.rules_at(0), threads: 1, memory_bytes: REFERENCE_MEMORY_BYTES };
+    let settings = Settings {
+        rules: schedule.rules_at(CaptureTime::ZERO),
+        threads: 1,
+        memory_bytes: REFERENCE_MEMORY_BYTES,
+    };
     let (mut analysis, dir) = (Analysis::new(taps, settings)?, tempfile::tempdir()?);
     analysis.set_schedule(schedule);
     let (address, mut labels) = (dir.path().to_string_lossy(), crosstap_verify::labels(&evidence.traffic));
@@ -163,12 +168,13 @@ fn analyse(
         }
     }
     records.sort_by_key(|record| record.first_seen_us);
-    let summaries = Summaries::of(files.iter().map(|(path, bytes)| (path.as_str(), &bytes[..], 0)));
+    let summaries =
+        Summaries::of(files.iter().map(|(path, bytes)| (path.as_str(), &bytes[..], CaptureTime::ZERO)));
     Ok((records, summaries.map_err(anyhow::Error::msg)?))
 }
 
 /// Whether each packet in the slice is one of `packets`, by its key, time, sequence number and length.
-fn is_among(slice: &Slice, step_us: Range<u64>, packets: &[Packet]) -> bool {
+fn is_among(slice: &Slice, step_us: Range<CaptureTime>, packets: &[Packet]) -> bool {
     let mark = |segment: &Segment| (segment.time_us, segment.seq, segment.len);
     let mut left = HashMap::<_, Vec<_>>::new();
     for Packet { key, segment } in packets {
@@ -189,19 +195,20 @@ fn declared_us(
     tap: TapId,
     slices: &HashMap<SliceId, Sent>,
     excuses: &Excuses,
-) -> Range<u64> {
+) -> Range<CaptureTime> {
     let counted = slices.iter().filter(|(id, sent)| id.tap == tap && sent.ack == Some(AckStatus::Counted));
     let steps_us = counted.map(|(id, _)| id.step_us);
-    let first_us = excuses.added.get(&tap).map(|&latest_us| steps_us.clone().fold(latest_us, u64::min));
+    let first_us = excuses.added.get(&tap).map(|&latest_us| steps_us.clone().fold(latest_us, Ord::min));
     let last_us = steps_us.max().filter(|_| excuses.retired.contains(&tap));
-    first_us.unwrap_or(0)..last_us.map_or(u64::MAX, |last_us| last_us + evidence.step_us())
+    first_us.unwrap_or(CaptureTime::ZERO)
+        ..last_us.map_or(CaptureTime::MAX, |last_us| last_us + evidence.step_us())
 }
 
 /// Cuts a tap's packets into slices without the agent's batcher.
 fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId, &[Packet])) {
     let (mut frames, mut block, mut parser) =
         (evidence.traffic.tap(tap.into()), Block::default(), Parser::default());
-    let (mut shards, mut step_us) = (vec![Vec::new(); evidence.config.shards.into()], 0);
+    let (mut shards, mut step_us) = (vec![Vec::new(); evidence.config.shards.into()], CaptureTime::ZERO);
     let mut flush = |shards: &mut [Vec<Packet>], step_us| {
         for (shard, packets) in (0..).zip(shards).filter(|(_, packets)| !packets.is_empty()) {
             each(SliceId { tap, shard, step_us }, packets);
@@ -222,7 +229,7 @@ fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId,
     flush(&mut shards, step_us);
 }
 
-fn reference_tap(evidence: &Evidence, tap: TapId, name: String, declared_us: Range<u64>) -> Tap {
+fn reference_tap(evidence: &Evidence, tap: TapId, name: String, declared_us: Range<CaptureTime>) -> Tap {
     let (mut frames, mut block) = (evidence.traffic.tap(tap.into()), Block::default());
     Tap::new(name, move |inlet| {
         let more = frames.fill(&mut block);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use crosstap_agent::history::Event;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
@@ -12,7 +12,7 @@ use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// An agent that is killed may not have spooled what was refused this recently.
-const UNSPOOLED_US: u64 = SECOND;
+const UNSPOOLED_US: Micros = SECOND;
 
 /// The other checks allow a gap and never demand one, so a fault that did not bite would pass them.
 pub fn check_give_ups(
@@ -47,8 +47,8 @@ pub fn check_spools(evidence: &Evidence, verdict: &mut Verdict) {
     verdict.spooled_packets = evidence.spooled.iter().map(|spooled| u64::from(spooled.slice.packets)).sum();
     for agent in &evidence.agents {
         let killed_us = match agent.events.last() {
-            Some(&(Event::Ack { wall_us, .. } | Event::Pushed { wall_us, .. })) => wall_us,
-            _ => u64::MAX,
+            Some(&(Event::Ack { wall_us, .. } | Event::Pushed { wall_us, .. })) => wall_us.as_capture(),
+            _ => CaptureTime::MAX,
         };
         for event in &agent.events {
             if let Event::Ack { shard, step_us, packets, status, wall_us } = *event
@@ -57,9 +57,11 @@ pub fn check_spools(evidence: &Evidence, verdict: &mut Verdict) {
                 let id = SliceId { tap: agent.tap, shard, step_us };
                 let copies = unclaimed.get_mut(&(id, packets)).filter(|copies| **copies > 0);
                 let is_kept = copies.map(|copies| *copies -= 1).is_some();
-                verdict.require(is_kept || wall_us > killed_us - UNSPOOLED_US, Check::Spool, || {
-                    format!("{} was {status:?}, and is in no spool", name(evidence, id))
-                });
+                verdict.require(
+                    is_kept || wall_us.as_capture() > killed_us - UNSPOOLED_US,
+                    Check::Spool,
+                    || format!("{} was {status:?}, and is in no spool", name(evidence, id)),
+                );
             }
         }
     }

@@ -14,7 +14,7 @@ mod timing;
 use std::collections::BTreeMap;
 use std::fmt;
 
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
 
 use crate::evidence::Evidence;
@@ -63,9 +63,9 @@ pub struct Verdict {
     pub records: u64,
     pub partial_records: u64,
     /// From a record's last packet to the sink.
-    pub worst_delay_us: u64,
+    pub worst_delay_us: Micros,
     /// From a packet to its summary in the sink.
-    pub worst_booking_delay_us: u64,
+    pub worst_booking_delay_us: Micros,
     pub resumed_records: u64,
     /// Those with the reason `tap_behind`.
     pub early_records: u64,
@@ -82,9 +82,9 @@ pub struct Verdict {
 pub struct Recovery {
     pub what: String,
     /// The longest that any shard left taps without an answer.
-    pub silence_us: u64,
+    pub silence_us: Micros,
     /// Among the records that arrived between this fault and the next.
-    pub worst_delay_us: u64,
+    pub worst_delay_us: Micros,
 }
 
 pub fn check(evidence: &Evidence) -> anyhow::Result<Verdict> {
@@ -126,8 +126,8 @@ impl fmt::Display for Verdict {
             "{}: {acknowledged_packets} packets, {records} records, {partial_records} partial, {} resumed, worst delay {:.1} s, of a summary {:.1} s",
             if self.passed() { "passed" } else { "FAILED" },
             self.resumed_records,
-            seconds(self.worst_delay_us),
-            seconds(self.worst_booking_delay_us)
+            self.worst_delay_us.as_secs_f64(),
+            self.worst_booking_delay_us.as_secs_f64()
         )?;
         if self.late_records + self.spooled_packets > 0 {
             write!(f, "\n  {} records late, {} packets spooled", self.late_records, self.spooled_packets)?;
@@ -136,7 +136,7 @@ impl fmt::Display for Verdict {
             write!(f, "\n  {} records are partial because a tap was behind", self.early_records)?;
         }
         for Recovery { what, silence_us, worst_delay_us } in &self.faults {
-            let (silence, delay) = (seconds(*silence_us), seconds(*worst_delay_us));
+            let (silence, delay) = (silence_us.as_secs_f64(), worst_delay_us.as_secs_f64());
             write!(f, "\n  {what}: no answers for {silence:.1} s, worst delay {delay:.1} s")?;
         }
         for (check, (count, examples)) in &self.failures {
@@ -146,11 +146,7 @@ impl fmt::Display for Verdict {
     }
 }
 
-fn seconds(us: u64) -> f64 {
-    us as f64 / SECOND as f64
-}
-
 /// A time as seconds into the traffic.
-fn into_run(evidence: &Evidence, time_us: u64) -> String {
-    format!("{:.3} s", seconds(time_us) - seconds(evidence.profile.start_us()))
+fn into_run(evidence: &Evidence, time_us: CaptureTime) -> String {
+    format!("{:.3} s", time_us.signed_since(evidence.profile.start_us()).as_secs_f64())
 }

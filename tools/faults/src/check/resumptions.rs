@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use crosstap_packet::FlowKey;
 use crosstap_record::{Handshake, PartialReason, Record};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::excuses::Excuses;
 use super::expected::Expected;
@@ -16,7 +16,7 @@ use crate::evidence::{Evidence, Note};
 /// A second's worth of the connections that fall silent in the scenarios.
 const LEAST: usize = 100;
 /// The traffic must go on for this long to have that many.
-const LEAST_US: u64 = 10 * SECOND;
+const LEAST_US: Micros = Micros::from_secs(10);
 
 pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdict: &mut Verdict) {
     let key_of = |record: &Record| FlowKey::of(record.client, record.server).map(|(key, _)| key);
@@ -56,7 +56,7 @@ fn are_linked(evidence: &Evidence, exported: &[&Record], reference: &[&Record], 
         // A gap can make the tracker remember an earlier piece that the fault-free run has dropped.
         let is_linked = |record: &&Record| {
             record.first_seen_us == piece.first_seen_us
-                && (Some(0)..=piece.resumed_from_us).contains(&record.resumed_from_us)
+                && (Some(CaptureTime::ZERO)..=piece.resumed_from_us).contains(&record.resumed_from_us)
         };
         verdict.require(exported.iter().any(is_linked), Check::Resumption, || {
             format!("{} was not known again", brief(evidence, piece))

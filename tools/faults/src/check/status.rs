@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use crosstap_record::Ending;
-use crosstap_timing::SECOND;
+use crosstap_timing::{MICROSECOND, Micros, SECOND};
 
 use super::excuses::{Excuses, GIVE_UP_SLACK_US};
 use super::timing::{CATCH_UP_US, ClockStarts};
@@ -11,9 +11,9 @@ use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// The watcher sees a file a little after the node has written it.
-const WATCHER_DELAY_US: u64 = SECOND;
+const WATCHER_DELAY_US: Micros = SECOND;
 /// A node counts last packets in buckets, and learns of an arrival a little after it.
-const NODE_ERROR_US: u64 = SECOND;
+const NODE_ERROR_US: Micros = SECOND;
 
 pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
     let totals = evidence.samples.last().map(|sample| sample.status.totals).unwrap_or_default();
@@ -41,9 +41,11 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
         let Some((id, waived_us)) = labels.tap_id(&tap.name).zip(tap.waived_us) else { continue };
         // A tap that stays away is given up on for as long as the cluster runs.
         let until_us = waived_us.min(evidence.profile.end_us());
-        verdict.require(excuses.allows_gap(id, &(until_us - 1..until_us)), Check::PartialHasCause, || {
-            format!("{} was given up on until {}", tap.name, into_run(evidence, waived_us))
-        });
+        verdict.require(
+            excuses.allows_gap(id, &(until_us - MICROSECOND..until_us)),
+            Check::PartialHasCause,
+            || format!("{} was given up on until {}", tap.name, into_run(evidence, waived_us)),
+        );
     }
 
     verdict.late_records = totals.late_records;
@@ -58,7 +60,11 @@ fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
     let (starts, deadline) = (ClockStarts::counted(evidence, excuses), evidence.deadline());
     // A start after a give-up is the latest that is allowed, and the cluster's own is earlier.
     let early_us = NODE_ERROR_US
-        + if excuses.silences.iter().any(|one| one.may_be_given_up) { GIVE_UP_SLACK_US } else { 0 };
+        + if excuses.silences.iter().any(|one| one.may_be_given_up) {
+            GIVE_UP_SLACK_US
+        } else {
+            Micros::ZERO
+        };
     let (mut surely, mut maybe) = (0, 0);
     for (record, arrival_us) in &evidence.records {
         let due_us = starts.of(record.last_seen_us) + deadline.allowed_us(record.last_seen_us);

@@ -1,5 +1,6 @@
 //! Whether the summaries count everything once, in the right minute, and in time.
 
+use crosstap_timing::CaptureTime;
 use crosstap_verify::{Arrival, Summaries};
 
 use super::excuses::Excuses;
@@ -22,12 +23,12 @@ pub fn check(
         return Ok(());
     }
     let records = || evidence.records.iter().map(|(record, _)| record);
-    let paused_us = excuses.pauses.values().flat_map(|spans| spans.within(0..u64::MAX));
+    let paused_us = excuses.pauses.values().flat_map(|spans| spans.iter());
     let gaps_us: Vec<_> = excuses
         .gaps_us()
         .map(|(_, gap)| gap)
         .chain(paused_us)
-        .chain(excuses.memory_short.then_some(0..u64::MAX))
+        .chain(excuses.memory_short.then_some(CaptureTime::ZERO..CaptureTime::MAX))
         .collect();
     let differences = match gaps_us.is_empty() {
         true => summaries.differences(&expected.summaries, &excuses.waits()),
@@ -45,7 +46,7 @@ pub fn check(
         summaries.arrivals(records(), &expected.packet_times, &evidence.closings, &evidence.deadline());
     for Arrival { time_us, arrived_us: arrival_us, allowed_us } in arrivals {
         verdict.worst_booking_delay_us =
-            verdict.worst_booking_delay_us.max(arrival_us.saturating_sub(time_us));
+            verdict.worst_booking_delay_us.max(arrival_us.saturating_since(time_us));
         let due_us = deadlines.due_us(time_us, allowed_us, arrival_us);
         verdict.require(arrival_us <= due_us, Check::SummaryDeadline, || {
             let [time, arrival] = [time_us, arrival_us].map(|us| into_run(evidence, us));

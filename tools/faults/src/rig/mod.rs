@@ -13,19 +13,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use command::run;
-use crosstap_agent::wall_us;
 use crosstap_config::{Config, FILE_NAME, NodeEntry, TapEntry};
 use crosstap_local::{Process, node_arguments};
 use crosstap_net::AdminClient;
 use crosstap_protocol::status::Status;
 use crosstap_testkit::S3Server;
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 use crosstap_traffic::{Profile, Traffic};
 use network::{Network, TAPS};
 use pause::Pause;
 use tokio::runtime::Runtime;
 
-use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line};
+use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line, now_us};
 
 /// The process and host of the last tap, which is the one that scenarios inject faults into. [`TAPS`] runs the others.
 pub const TAP: &str = "tap";
@@ -36,7 +35,7 @@ const SITES: usize = 3;
 /// Fewer than the default, since the history has a line for every slice.
 const SHARDS: u16 = 96;
 /// The watcher waits this long after the traffic for the last record, which is past its deadline.
-const LINGER_US: u64 = 35 * SECOND;
+const LINGER_US: Micros = Micros::from_secs(35);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How a run starts.
@@ -145,10 +144,10 @@ impl Rig {
     }
 
     fn launch_traffic(&mut self) -> anyhow::Result<()> {
-        self.profile = self.profile.starting_at((wall_us() / SECOND + 4) * SECOND)?;
+        self.profile = self.profile.starting_at(now_us().floor(SECOND) + 4 * SECOND)?;
         self.note(Note::Traffic { version: VERSION, profile: self.profile.to_string() })?;
         let mut watcher = Command::new(&self.programs.faults);
-        let until = (self.profile.end_us() + LINGER_US) / SECOND;
+        let until = (self.profile.end_us() + LINGER_US).since_zero().as_secs();
         watcher.arg("watch").arg(&self.dir).arg(format!("--until={until}"));
         watcher.envs(self.s3.iter().flat_map(S3Server::settings));
         self.launch(WATCHER, watcher)?;
@@ -187,7 +186,7 @@ impl Rig {
 
     /// Waits for the taps and the watcher to end. No node may have exited by itself.
     pub fn finish(mut self) -> anyhow::Result<()> {
-        let left = Duration::from_micros((self.profile.end_us() + LINGER_US).saturating_sub(wall_us()));
+        let left = (self.profile.end_us() + LINGER_US).saturating_since(now_us()).to_duration();
         self.process(WATCHER).finish(left + TIMEOUT)?;
         for taps in [TAPS, TAP] {
             self.process(taps).finish(Duration::from_secs(5))?;
@@ -198,7 +197,7 @@ impl Rig {
     /// Sleeps until this far into the traffic.
     pub fn at(&self, seconds: u64) {
         let time_us = self.profile.start_us() + seconds * SECOND;
-        std::thread::sleep(Duration::from_micros(time_us.saturating_sub(wall_us())));
+        std::thread::sleep(time_us.saturating_since(now_us()).to_duration());
     }
 
     pub fn note(&self, note: Note) -> anyhow::Result<()> {
@@ -206,14 +205,14 @@ impl Rig {
     }
 
     /// Notes a fault that begins now, and returns the time.
-    pub fn fault(&self, what: &str) -> anyhow::Result<u64> {
-        let wall_us = wall_us();
+    pub fn fault(&self, what: &str) -> anyhow::Result<CaptureTime> {
+        let wall_us = now_us();
         self.note(Note::Fault { what: what.into(), wall_us, failover: false }).map(|()| wall_us)
     }
 
     /// Notes a fault that begins now, and from which the cluster must fail over in time.
     pub fn failure(&self, what: &str) -> anyhow::Result<()> {
-        self.note(Note::Fault { what: what.into(), wall_us: wall_us(), failover: true })
+        self.note(Note::Fault { what: what.into(), wall_us: now_us(), failover: true })
     }
 
     /// Runs a `crosstap` command as an operator would.
@@ -273,8 +272,8 @@ impl Rig {
     }
 
     /// Notes that [`TAP`] has been silent from then until now.
-    pub fn note_silent(&self, from_us: u64) -> anyhow::Result<()> {
-        let until_us = wall_us();
+    pub fn note_silent(&self, from_us: CaptureTime) -> anyhow::Result<()> {
+        let until_us = now_us();
         self.last_taps().into_iter().try_for_each(|tap| self.note(Note::TapSilent { tap, from_us, until_us }))
     }
 

@@ -6,7 +6,6 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use crosstap_agent::wall_us;
 use crosstap_config::FILE_NAME;
 use crosstap_local::Process;
 use crosstap_protocol::status::Status;
@@ -14,7 +13,7 @@ use crosstap_timing::SECOND;
 
 use super::nodes::{kill, kill_all_and, kill_now};
 use super::{FAULT_AT, Role, await_return, pick};
-use crate::evidence::Note;
+use crate::evidence::{Note, now_us};
 use crate::rig::command::run;
 use crate::rig::network::TAPS;
 use crate::rig::pause::Pause;
@@ -67,7 +66,7 @@ pub fn replaced_in_turn(rig: &mut Rig) -> anyhow::Result<()> {
         rig.process(&node).start()?;
     }
     rig.await_go_ahead()?;
-    ensure!(wall_us() < rig.profile.end_us(), "the traffic ended before all disks were replaced");
+    ensure!(now_us() < rig.profile.end_us(), "the traffic ended before all disks were replaced");
     Ok(())
 }
 
@@ -160,7 +159,7 @@ pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
         rig.operate(&["admin", "retire-node", node, "--lose-data"])?;
     }
     rig.operate(&["admin", "abandon", "--lose-data"])?;
-    let until_us = wall_us();
+    let until_us = now_us();
     rig.note(Note::StateLost { from_us, until_us })
 }
 
@@ -185,7 +184,7 @@ pub fn sink_outage(rig: &mut Rig, dying: Option<Role>) -> anyhow::Result<()> {
     dying.map(|role| kill_now(rig, role)).transpose()?;
     rig.at(FAULT_AT + 25);
     pause.end()?;
-    rig.note(Note::Outage { from_us, until_us: wall_us() })
+    rig.note(Note::Outage { from_us, until_us: now_us() })
 }
 
 pub fn sink_read_only(rig: &mut Rig) -> anyhow::Result<()> {
@@ -204,7 +203,7 @@ pub fn sink_unmounted(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT + 25);
     let written = fs::read_dir(&sink)?.count();
     run(Command::new("umount").args(["--lazy", &sink]))?;
-    rig.note(Note::Outage { from_us, until_us: wall_us() })?;
+    rig.note(Note::Outage { from_us, until_us: now_us() })?;
     ensure!(written == 0, "nodes wrote under the bare mount point");
     await_return(rig, &node)
 }
@@ -225,7 +224,7 @@ pub fn outbox_full(rig: &mut Rig) -> anyhow::Result<()> {
     rig.nodes().iter().try_for_each(|node| resize(rig, node, "256m"))?;
     sink_read_only_and(rig, |rig| {
         let is_held =
-            |status: &Status| status.outbox_files > 0 && status.committed_us + 6 * SECOND < wall_us();
+            |status: &Status| status.outbox_files > 0 && status.committed_us + 6 * SECOND < now_us();
         rig.wait_for("push back on its taps", is_held).map(drop)
     })
 }
@@ -238,7 +237,7 @@ fn sink_read_only_and(rig: &Rig, meanwhile: impl FnOnce(&Rig) -> anyhow::Result<
     meanwhile(rig)?;
     rig.at(FAULT_AT + 25);
     run(Command::new("umount").args(["--lazy", sink]))?;
-    rig.note(Note::Outage { from_us, until_us: wall_us() })
+    rig.note(Note::Outage { from_us, until_us: now_us() })
 }
 
 pub fn other_sink(rig: &mut Rig) -> anyhow::Result<()> {

@@ -35,8 +35,8 @@ const USUAL: Setup = Setup {
     s3: false,
     last_tap: Some(ON_TIME),
     tap_site: false,
-    max_lag: Duration::from_micros(DEFAULT_MAX_LAG_US),
-    failure_timeout: Duration::from_micros(DEFAULT_FAILURE_TIMEOUT_US),
+    max_lag: DEFAULT_MAX_LAG_US.to_duration(),
+    failure_timeout: DEFAULT_FAILURE_TIMEOUT_US.to_duration(),
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };

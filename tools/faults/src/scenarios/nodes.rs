@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use crosstap_agent::wall_us;
 use rustix::process::Signal;
 
 use super::{FAULT_AT, Role, await_return, pick};
-use crate::evidence::Note;
+use crate::evidence::{Note, now_us};
 use crate::rig::Rig;
 
 pub fn kill(rig: &mut Rig, role: Role) -> anyhow::Result<String> {
@@ -76,7 +75,7 @@ pub fn kill_all_and(rig: &mut Rig, meanwhile: impl FnOnce(&Rig) -> anyhow::Resul
     meanwhile(rig)?;
     rig.at(FAULT_AT + 12);
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
-    rig.note(Note::Outage { from_us, until_us: wall_us() })
+    rig.note(Note::Outage { from_us, until_us: now_us() })
 }
 
 pub fn rolling_restart(rig: &mut Rig) -> anyhow::Result<()> {

@@ -1,11 +1,10 @@
 //! Lasting overload.
 
 use anyhow::ensure;
-use crosstap_agent::wall_us;
 use crosstap_timing::SECOND;
 
 use super::{FAULT_AT, Role, pick};
-use crate::evidence::Note;
+use crate::evidence::{Note, now_us};
 use crate::rig::network::TAPS;
 use crate::rig::{Rig, TAP};
 
@@ -38,8 +37,8 @@ pub fn narrow_links(rig: &mut Rig) -> anyhow::Result<()> {
     rig.wait_for("pause shards", |status| status.paused_shards > 0)?;
     std::thread::sleep(std::time::Duration::from_secs(10));
     rig.network.heal()?;
-    rig.wait_for("catch up", |status| status.committed_us + 4 * SECOND > wall_us())?;
-    rig.note(Note::Overload { from_us, until_us: wall_us() })?;
+    rig.wait_for("catch up", |status| status.committed_us + 4 * SECOND > now_us())?;
+    rig.note(Note::Overload { from_us, until_us: now_us() })?;
 
     let leader = pick(rig, Role::Leader)?;
     // No failover is timed, since a paused shard counts nothing.

@@ -1,15 +1,14 @@
 //! An operator changes settings under load.
 
 use anyhow::ensure;
-use crosstap_agent::wall_us;
-use crosstap_timing::SECOND;
+use crosstap_timing::Micros;
 
 use super::{FAULT_AT, Role, await_return, nodes, taps};
-use crate::evidence::Note;
+use crate::evidence::{Note, now_us};
 use crate::rig::Rig;
 
 /// New timeouts hold no later than this after the order, apart from the rest of a batch.
-const TIMEOUTS_DELAY_US: u64 = 5 * SECOND;
+const TIMEOUTS_DELAY_US: Micros = Micros::from_secs(5);
 
 /// The nodes restart with their old files, and then a tap stalls for a time between the two values.
 pub fn max_lag(rig: &mut Rig, max_lag: &str, stall_seconds: u64) -> anyhow::Result<()> {
@@ -18,7 +17,7 @@ pub fn max_lag(rig: &mut Rig, max_lag: &str, stall_seconds: u64) -> anyhow::Resu
     let from_us = rig.fault("kill all nodes, and start them")?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
-    rig.note(Note::Outage { from_us, until_us: wall_us() })?;
+    rig.note(Note::Outage { from_us, until_us: now_us() })?;
     taps::stall(rig, stall_seconds)
 }
 
@@ -51,9 +50,9 @@ pub fn resume_window_and_gap(rig: &mut Rig) -> anyhow::Result<()> {
 fn set(rig: &Rig, options: &[&str]) -> anyhow::Result<()> {
     let value_us = |name: &str| {
         let given = options.chunks(2).find(|pair| pair[0] == name);
-        given.map(|pair| humantime::parse_duration(pair[1]).map(|value| value.as_micros() as u64)).transpose()
+        given.map(|pair| humantime::parse_duration(pair[1]).map(Micros::from_duration)).transpose()
     };
-    let wall_us = wall_us();
+    let wall_us = now_us();
     rig.operate(&[&["admin", "set"], options].concat())?;
     let shown = rig.wait_for("answer", |status| status.is_leaders_view())?.settings;
     let [idle_timeout_us, resume_window_us, max_lag_us] =
@@ -65,7 +64,7 @@ fn set(rig: &Rig, options: &[&str]) -> anyhow::Result<()> {
         "after {options:?}, status shows {shown:?}"
     );
     // The deadlines go by it, so the cluster cannot be left to name any time that it likes.
-    let latest_us = crosstap_agent::wall_us() + TIMEOUTS_DELAY_US + rig.config.batch.as_micros() as u64;
+    let latest_us = now_us() + TIMEOUTS_DELAY_US + Micros::from_duration(rig.config.batch);
     ensure!(shown.from_us <= latest_us, "after {options:?}, status shows too late a start: {shown:?}");
     rig.note(Note::Set { wall_us, from_us: shown.from_us, idle_timeout_us, resume_window_us, max_lag_us })
 }

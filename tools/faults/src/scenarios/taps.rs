@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::ensure;
-use crosstap_agent::wall_us;
 use crosstap_protocol::status::Status;
+use crosstap_timing::CaptureTime;
 use crosstap_traffic::Traffic;
 
 use super::{FAULT_AT, Role, pick};
-use crate::evidence::Note;
+use crate::evidence::{Note, now_us};
 use crate::rig::network::TAPS;
 use crate::rig::{ON_TIME, Rig, TAP};
 
@@ -34,9 +34,9 @@ pub fn stall_through_restart(rig: &mut Rig) -> anyhow::Result<()> {
     let killed_us = rig.fault("kill all nodes, and start them at once")?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
-    rig.note(Note::Outage { from_us: killed_us, until_us: wall_us() })?;
+    rig.note(Note::Outage { from_us: killed_us, until_us: now_us() })?;
     rig.wait_for("give the tap up", |status| status.taps.iter().any(|tap| tap.waived_us.is_some()))?;
-    let waited = Duration::from_micros(wall_us() - from_us);
+    let waited = (now_us() - from_us).to_duration();
     ensure!(waited < rig.config.max_lag + Duration::from_secs(2), "the tap was waited for {waited:.1?}");
     rig.at(FAULT_AT + 50);
     pause.end()?;
@@ -77,7 +77,7 @@ pub fn replace(rig: &mut Rig) -> anyhow::Result<()> {
 /// The nodes are down for longer than the tap's buffer lasts.
 pub fn overflow(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
-    let from_us = wall_us();
+    let from_us = now_us();
     super::nodes::kill_all(rig)?;
     note_down(rig, from_us)?;
     let dropped =
@@ -92,7 +92,7 @@ pub fn all_die(rig: &mut Rig) -> anyhow::Result<()> {
     [TAP, TAPS].iter().try_for_each(|taps| rig.process(taps).crash())?;
     rig.at(FAULT_AT + 40);
     [TAP, TAPS].iter().try_for_each(|taps| rig.process(taps).start())?;
-    let (mut taps, until_us) = (Traffic::new(&rig.profile).tap_names().into_iter(), wall_us());
+    let (mut taps, until_us) = (Traffic::new(&rig.profile).tap_names().into_iter(), now_us());
     taps.try_for_each(|tap| rig.note(Note::TapDown { tap, from_us, until_us }))
 }
 
@@ -141,7 +141,7 @@ pub fn add(rig: &mut Rig) -> anyhow::Result<()> {
     rig.operate(&["init", &rig.config.dir.to_string_lossy(), "--issue-tap", &tap])?;
     let from_us = rig.fault("add a tap")?;
     rig.operate(&["admin", "add-tap", &tap, "--site", "new"])?;
-    let until_us = wall_us();
+    let until_us = now_us();
     rig.launch_taps(TAP, &tap, ON_TIME)?;
     rig.note(Note::TapAdded { tap, from_us, until_us })
 }
@@ -155,6 +155,6 @@ pub fn retire(rig: &mut Rig) -> anyhow::Result<()> {
     note_down(rig, from_us)
 }
 
-fn note_down(rig: &Rig, from_us: u64) -> anyhow::Result<()> {
-    rig.note(Note::TapDown { tap: rig.last_tap(), from_us, until_us: wall_us() })
+fn note_down(rig: &Rig, from_us: CaptureTime) -> anyhow::Result<()> {
+    rig.note(Note::TapDown { tap: rig.last_tap(), from_us, until_us: now_us() })
 }

@@ -12,7 +12,7 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Booking, Ending, Handshake, Opening, Output, PartialReason, Path, Record};
 use crosstap_slice::{Grid, Slice};
-use crosstap_timing::SECOND;
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 use crosstap_verify::is_behind;
 
 pub type Tampering = (&'static str, Check, fn(&mut Evidence));
@@ -96,7 +96,7 @@ pub const OF_RECORDS: &[Tampering] = &[
         // The 30 s begin when the batch with the record's last packet is sent, which may be 2 s after that packet.
         let seen_us = evidence.records[0].0.last_seen_us;
         let sent_us = events(evidence).filter_map(|event| match *event {
-            Event::Pushed { from_us, wall_us, .. } if from_us <= seen_us => Some(wall_us),
+            Event::Pushed { from_us, wall_us, .. } if from_us <= seen_us => Some(wall_us.as_capture()),
             _ => None,
         });
         let from_us = sent_us.max().unwrap() + 10 * SECOND;
@@ -126,7 +126,7 @@ pub const OF_RECORDS: &[Tampering] = &[
         evidence.notes.push(Note::Fault { what: "a crash".into(), wall_us: from_us, failover: true });
         for event in events(evidence) {
             if let Event::Ack { shard: 7, wall_us, .. } = event
-                && *wall_us > from_us
+                && wall_us.as_capture() > from_us
             {
                 *wall_us += 4 * SECOND;
             }
@@ -217,7 +217,7 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
         let ends_us: Vec<_> =
             records(evidence, false).map(|r| (r.client, r.server, r.last_seen_us)).collect();
         let is_picked_up = |record: &&mut Record| {
-            let is_near = |&(client, server, end_us): &(_, _, u64)| {
+            let is_near = |&(client, server, end_us): &(_, _, CaptureTime)| {
                 [(client, server), (server, client)].contains(&(record.client, record.server))
                     && (record.first_seen_us - 31 * SECOND..record.first_seen_us).contains(&end_us)
             };
@@ -241,7 +241,7 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
         evidence.records.remove(0);
     }),
     ("a shard refuses a slice before it loses its state", Check::PartialHasCause, |evidence| {
-        let (spooled, answered_us) = refuse_a_slice(evidence, 0);
+        let (spooled, answered_us) = refuse_a_slice(evidence, Micros::ZERO);
         lose_state(evidence, spooled, answered_us);
     }),
     ("an abandoned shard has counted a slice that is spooled as lost", Check::PartialHasCause, |evidence| {
@@ -282,7 +282,7 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
 ];
 
 /// Turns an answer into a refusal that comes `delay_us` later. Returns the slice as a doubtful one, and the time of the refusal.
-fn refuse_a_slice(evidence: &mut Evidence, delay_us: u64) -> (Spooled, u64) {
+fn refuse_a_slice(evidence: &mut Evidence, delay_us: Micros) -> (Spooled, CaptureTime) {
     let (after_us, agent) = (evidence.profile.start_us() + 10 * SECOND, &mut evidence.agents[0]);
     let refuse = |event: &mut Event| match event {
         &mut Event::Ack { shard, step_us, packets, ref mut status, ref mut wall_us }
@@ -290,7 +290,7 @@ fn refuse_a_slice(evidence: &mut Evidence, delay_us: u64) -> (Spooled, u64) {
         {
             (*status, *wall_us) = (AckStatus::Refused, *wall_us + delay_us);
             let slice = Slice { shard, packets, bytes: Default::default() };
-            Some((Spooled { tap: agent.tap, step_us, slice, is_doubtful: true }, *wall_us))
+            Some((Spooled { tap: agent.tap, step_us, slice, is_doubtful: true }, wall_us.as_capture()))
         }
         _ => None,
     };
@@ -298,7 +298,7 @@ fn refuse_a_slice(evidence: &mut Evidence, delay_us: u64) -> (Spooled, u64) {
 }
 
 /// The shard of a spooled slice loses its state at `from_us`.
-fn lose_state(evidence: &mut Evidence, spooled: Spooled, from_us: u64) {
+fn lose_state(evidence: &mut Evidence, spooled: Spooled, from_us: CaptureTime) {
     evidence.samples[0].status.unreadable_shards.push((ShardId(spooled.slice.shard), 0));
     evidence.notes.push(Note::StateLost { from_us, until_us: from_us + 10 * SECOND });
     evidence.spooled.push(spooled);

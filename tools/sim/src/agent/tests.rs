@@ -1,7 +1,6 @@
-use crosstap_timing::SECOND;
-
 use crate::check;
 use crate::scenario::Scenario;
+use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -18,10 +17,10 @@ fn a_recording_among_live_taps_is_turned_away_and_holds_nothing_up_whichever_cam
             Scenario { recorded_tap: Some(1), storm: true, taps_change: true, ..scenario(seed, 2, 50) };
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        world.run_until(50 * SECOND).unwrap();
+        world.run_until(at(50)).unwrap();
         let recording = world.agents.iter().find(|agent| agent.tap == 1).unwrap();
         assert!(recording.rejection.as_ref().is_some_and(|reason| reason.contains("crosstap analyze")));
-        assert!(world.raft.cluster.lowest_position_us() >= world.capture_time_us(44 * SECOND));
+        assert!(world.raft.cluster.lowest_position_us() >= world.capture_time_us(at(44)));
         came_first.push(world.raft.cluster.taps[1].feed.is_some());
         world.run().unwrap();
         check::promises(&mut world).unwrap();

@@ -8,10 +8,12 @@ mod waiting;
 pub use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_protocol::admin::SettingsChange;
-use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, SECOND};
+use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, Micros, SECOND, SteadyTime};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+
+use crate::time::{RandomTimes, at};
 
 /// Seeds from this one on add the operator's work and other settings to the faults.
 pub const FIRST_OPERATIONS_SEED: u64 = 1_000_000;
@@ -38,7 +40,7 @@ pub struct Scenario {
     /// Whether the taps follow the clock, or read recorded traffic.
     pub live: bool,
     /// How old the traffic is, if live taps replay it at its own pace.
-    pub replay_age_us: u64,
+    pub replay_age_us: Micros,
     /// One that reads recorded traffic although the others are live, and so is turned away.
     pub recorded_tap: Option<usize>,
     pub live_buffer_bytes: u64,
@@ -48,7 +50,7 @@ pub struct Scenario {
     pub storm: bool,
     pub faults: Vec<Fault>,
     /// Each with the time at which the operator asks for it.
-    pub changes: Vec<(u64, SettingsChange)>,
+    pub changes: Vec<(SteadyTime, SettingsChange)>,
     /// Whether taps may be added, retired or cut short.
     pub taps_change: bool,
     pub wrong_clock: Option<WrongClock>,
@@ -59,8 +61,8 @@ pub struct Scenario {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
-    pub at_us: u64,
-    pub for_us: u64,
+    pub at_us: SteadyTime,
+    pub for_us: Micros,
     pub kind: Kind,
     /// `None` is whichever node leads at the time.
     pub node: Option<usize>,
@@ -198,13 +200,13 @@ impl Scenario {
             let memory_bytes: u64 = rng.random_range(40_000..200_000);
             scenario.tuning.usable_bytes = memory_bytes - memory_bytes / 3;
         }
-        let mut at_us = rng.random_range(8 * SECOND..25 * SECOND);
-        while at_us < 75 * SECOND {
+        let mut at_us = rng.random_instant(at(8)..at(25));
+        while at_us < at(75) {
             let kind = *Kind::DRAWN.choose(rng).expect("there are kinds");
             let for_us = match rng.random_range(0..4) {
-                0 => rng.random_range(50 * MILLISECOND..SECOND),
-                1 => rng.random_range(SECOND..4 * SECOND),
-                _ => rng.random_range(4 * SECOND..if storm { 12 * SECOND } else { 30 * SECOND }),
+                0 => rng.random_duration(50 * MILLISECOND..SECOND),
+                1 => rng.random_duration(SECOND..4 * SECOND),
+                _ => rng.random_duration(4 * SECOND..if storm { 12 * SECOND } else { 30 * SECOND }),
             };
             let fault = Fault {
                 at_us,
@@ -216,9 +218,9 @@ impl Scenario {
             if scenario.allows(kind) {
                 scenario.faults.push(fault);
                 at_us += if storm {
-                    rng.random_range(0..8 * SECOND)
+                    rng.random_duration(Micros::ZERO..8 * SECOND)
                 } else {
-                    for_us + rng.random_range(12 * SECOND..30 * SECOND)
+                    for_us + rng.random_duration(12 * SECOND..30 * SECOND)
                 };
             }
         }
@@ -244,7 +246,7 @@ impl Scenario {
 
     /// A large cluster in seven sites at light load, whose leader is killed.
     pub fn large(nodes: usize, taps: usize) -> Scenario {
-        let kill = Fault { at_us: 14 * SECOND, for_us: 8 * SECOND, kind: Kind::Kill, node: None, tap: 0 };
+        let kill = Fault { at_us: at(14), for_us: 8 * SECOND, kind: Kind::Kill, node: None, tap: 0 };
         Scenario {
             sites: 7,
             profile: format!("carrier,packets=20,data=30%,taps={taps},pps=20k,duration=25s"),
@@ -276,7 +278,7 @@ impl Scenario {
             },
             profile: String::new(),
             live: true,
-            replay_age_us: 0,
+            replay_age_us: Micros::ZERO,
             recorded_tap: None,
             live_buffer_bytes: 1 << 30,
             cramped: false,

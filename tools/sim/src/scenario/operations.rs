@@ -1,11 +1,12 @@
 //! The second family of seeds: taps that come and go, lost state, tight buffers and other settings.
 
-use crosstap_timing::{MILLISECOND, SECOND};
+use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{Fault, Kind, Scenario};
+use crate::time::{RandomTimes, at};
 
 const TAP_FATES: &[Kind] = &[
     Kind::TapAbsent,
@@ -26,10 +27,10 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     scenario.faults.iter_mut().for_each(|fault| fault.tap = 0);
     scenario.live = rng.random_bool(0.75);
     if rng.random_bool(0.4) {
-        scenario.layout.step_us = [50, 100, 1000, 250].choose(rng).expect("there are lengths") * MILLISECOND;
+        scenario.layout.step_us = *[50, 100, 1000, 250].choose(rng).expect("there are lengths") * MILLISECOND;
     }
     if rng.random_bool(0.5) {
-        scenario.rules.idle_timeout_us = [2, 5, 40].choose(rng).expect("there are timeouts") * SECOND;
+        scenario.rules.idle_timeout_us = *[2, 5, 40].choose(rng).expect("there are timeouts") * SECOND;
     }
     if scenario.live && rng.random_bool(0.15) {
         scenario.recorded_tap = Some(rng.random_range(0..scenario.taps));
@@ -39,8 +40,9 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     }
 
     let mut fault = |kind, tap| Fault {
-        at_us: rng.random_range(8 * SECOND..70 * SECOND),
-        for_us: rng.random_range(0..SECOND) * [1, 4, 30].choose(rng).expect("there are scales"),
+        at_us: rng.random_instant(at(8)..at(70)),
+        for_us: rng.random_duration(Micros::ZERO..SECOND)
+            * *[1, 4, 30].choose(rng).expect("there are scales"),
         kind,
         node: None,
         tap,

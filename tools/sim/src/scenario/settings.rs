@@ -1,12 +1,13 @@
 //! The fifth family of seeds: connections that fall silent and resume, and an operator who changes settings.
 
 use crosstap_protocol::admin::{MaxLag, SettingsChange};
-use crosstap_timing::SECOND;
+use crosstap_timing::{Micros, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::Scenario;
+use crate::time::{RandomTimes, at};
 
 const IDLE_TIMEOUTS_S: &[u64] = &[2, 5, 9, 18, 40];
 const RESUME_WINDOWS_S: &[u64] = &[0, 10, 30, 600, 600];
@@ -16,7 +17,7 @@ const MAX_LAGS_S: &[u64] = &[12, 20, 30, 60];
 pub fn scenario(mut scenario: Scenario) -> Scenario {
     let rng = &mut StdRng::seed_from_u64(scenario.seed.rotate_left(40));
     let seconds =
-        |rng: &mut StdRng, choices: &[u64]| choices.choose(rng).expect("there are choices") * SECOND;
+        |rng: &mut StdRng, choices: &[u64]| *choices.choose(rng).expect("there are choices") * SECOND;
     let duration = if rng.random_bool(0.3) { "170s" } else { "100s" };
     scenario.profile += &format!(",silent=4,silence=1m,duration={duration}");
     scenario.taps_change = false;
@@ -32,8 +33,8 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
         let fault = scenario.faults.choose(rng).filter(|_| rng.random_bool(0.6));
         let at_us = match fault {
             Some(fault) if rng.random_bool(0.5) => fault.at_us + fault.for_us,
-            Some(fault) => fault.at_us - rng.random_range(0..6 * SECOND),
-            None => rng.random_range(0..100 * SECOND),
+            Some(fault) => fault.at_us - rng.random_duration(Micros::ZERO..6 * SECOND),
+            None => rng.random_instant(at(0)..at(100)),
         };
         scenario.changes.push((at_us, change));
     }

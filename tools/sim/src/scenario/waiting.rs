@@ -1,12 +1,13 @@
 //! The third and sixth families of seeds: one long silence of a tap, a site or all taps, at one node or all, on
 //! either side of `max-lag`.
 
-use crosstap_timing::{DEFAULT_MAX_LAG_US, SECOND};
+use crosstap_timing::{DEFAULT_MAX_LAG_US, Micros, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::{Fault, Kind, Scenario};
+use crate::time::{RandomTimes, at};
 
 const SILENCES: &[Kind] = &[
     Kind::CutSite,
@@ -31,9 +32,8 @@ pub fn scenario(seed: u64) -> Scenario {
         storm: rng.random_bool(0.3),
         ..Scenario::calm(seed, nodes, taps, rng.random_range(9..=18))
     };
-    scenario.tuning.max_lag_us = [10, 30, 30].choose(rng).expect("there are limits") * SECOND;
-    let (at_us, for_us) =
-        (rng.random_range(10 * SECOND..30 * SECOND), rng.random_range(4 * SECOND..55 * SECOND));
+    scenario.tuning.max_lag_us = *[10, 30, 30].choose(rng).expect("there are limits") * SECOND;
+    let (at_us, for_us) = (rng.random_instant(at(10)..at(30)), rng.random_duration(4 * SECOND..55 * SECOND));
     let mut fault = |kinds: &[Kind]| Fault {
         at_us,
         for_us,
@@ -44,7 +44,8 @@ pub fn scenario(seed: u64) -> Scenario {
     let (silence, beside) = (fault(SILENCES), fault(BESIDES));
     scenario.faults.push(silence);
     if scenario.storm {
-        let (at_us, for_us) = (at_us + rng.random_range(0..for_us), rng.random_range(SECOND..45 * SECOND));
+        let (at_us, for_us) =
+            (at_us + rng.random_duration(Micros::ZERO..for_us), rng.random_duration(SECOND..45 * SECOND));
         scenario.faults.push(Fault { at_us, for_us, ..beside });
     }
     scenario

@@ -4,21 +4,24 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 use crosstap_packet::{FlowKey, TapId};
+use crosstap_timing::{CaptureTime, MINUTE, Micros};
 use crosstap_traffic::{Profile, Sample, Traffic};
 
 use crate::{packets, traffic};
 
 fn check(profile: &str) {
-    assert!(silences_us(profile).iter().flatten().all(|&silence_us| silence_us < 17_500_000));
+    assert!(
+        silences_us(profile).iter().flatten().all(|&silence_us| silence_us < Micros::from_millis(17_500))
+    );
 }
 
 /// Sightings and bytes by key, sender and tap must equal the truth's, and no key may have two owners.
 /// Returns the times between a key's packets: those between connections, then those within one.
-fn silences_us(profile: &str) -> [Vec<u64>; 2] {
+fn silences_us(profile: &str) -> [Vec<Micros>; 2] {
     let mut silences = [Vec::new(), Vec::new()];
     let traffic = traffic(profile);
     let mut seen = BTreeMap::<_, (u64, u64)>::new();
-    let mut times = BTreeMap::<FlowKey, Vec<u64>>::new();
+    let mut times = BTreeMap::<FlowKey, Vec<CaptureTime>>::new();
     for tap in 0..traffic.tap_names().len() {
         for packet in packets(&traffic, tap) {
             let sender = packet.key.endpoint(packet.segment.sender);
@@ -56,10 +59,11 @@ fn silences_us(profile: &str) -> [Vec<u64>; 2] {
 #[test]
 fn silences_reach_five_minutes() {
     let [between, silences] = silences_us("silences,seed=13,taps=14,scale=0.03,loss=0");
-    assert!(between.iter().filter(|&&silence_us| silence_us > 18_000_000).count() > 500);
-    assert!(silences.iter().all(|&silence_us| silence_us < 302_000_000));
+    assert!(between.iter().filter(|&&silence_us| silence_us > Micros::from_secs(18)).count() > 500);
+    assert!(silences.iter().all(|&silence_us| silence_us < Micros::from_secs(302)));
     for minute in 0..5 {
-        let within = |silence_us: &&u64| **silence_us > 18_000_000 && **silence_us / 60_000_000 == minute;
+        let within =
+            |silence_us: &&Micros| **silence_us > Micros::from_secs(18) && **silence_us / MINUTE == minute;
         assert!(silences.iter().filter(within).count() > 300, "minute {minute}");
     }
 }
@@ -105,9 +109,9 @@ fn a_sample_is_the_truth_of_its_keys() {
 fn the_seed_changes_the_traffic_and_the_start_only_moves_it() {
     let profile: Profile = "demo,taps=1,scale=0.02,duration=2s".parse().unwrap();
     let first = packets(&Traffic::new(&profile), 0);
-    let moved = profile.starting_at(profile.start_us() + 1_234_567).unwrap();
+    let moved = profile.starting_at(profile.start_us() + Micros::from_micros(1_234_567)).unwrap();
     let mut later = packets(&Traffic::new(&moved.to_string().parse().unwrap()), 0);
-    later.iter_mut().for_each(|packet| packet.segment.time_us -= 1_234_567);
+    later.iter_mut().for_each(|packet| packet.segment.time_us -= Micros::from_micros(1_234_567));
     assert!(first == later);
 
     let keys: BTreeSet<_> = first.iter().map(|packet| packet.key).collect();

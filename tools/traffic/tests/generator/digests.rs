@@ -13,7 +13,7 @@ fn digests(profile: &str) -> [u32; 2] {
         while tap.fill(&mut block) {
             let mut bytes = Vec::new();
             for frame in block.frames() {
-                bytes.extend_from_slice(&frame.time_us.to_le_bytes());
+                bytes.extend_from_slice(&frame.time_us.as_micros().to_le_bytes());
                 bytes.extend_from_slice(&frame.wire_len.to_le_bytes());
                 bytes.extend_from_slice(frame.data);
             }
@@ -21,9 +21,17 @@ fn digests(profile: &str) -> [u32; 2] {
         }
     }
     for connection in traffic.truth(Sample(16.try_into().unwrap())) {
-        truth.update(format!("{connection:?}").as_bytes());
+        truth.update(with_bare_times(format!("{connection:?}")).as_bytes());
     }
     [frames.finalize(), truth.finalize()]
+}
+
+/// Turns `CaptureTime(5)` into `5`, so that the digest does not depend on the types of times.
+fn with_bare_times(text: String) -> String {
+    ["CaptureTime(", "Micros("].into_iter().fold(text, |text, opening| {
+        let pieces = text.split(opening).enumerate();
+        pieces.map(|(at, piece)| piece.replacen(')', "", at.min(1))).collect()
+    })
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod profiles;
 mod realism;
 
 use crosstap_packet::{Packet, Parser};
+use crosstap_timing::CaptureTime;
 use crosstap_traffic::{Block, Traffic};
 
 fn traffic(profile: &str) -> Traffic {
@@ -15,7 +16,7 @@ fn traffic(profile: &str) -> Traffic {
 /// One tap's packets. Checks on the way that they are in time order and respect the watermarks.
 fn packets(traffic: &Traffic, tap: usize) -> Vec<Packet> {
     let (mut source, mut block, mut parser) = (traffic.tap(tap), Block::default(), Parser::default());
-    let (mut packets, mut earliest_us) = (Vec::new(), 0);
+    let (mut packets, mut earliest_us) = (Vec::new(), CaptureTime::ZERO);
     while source.fill(&mut block) {
         for frame in block.frames() {
             assert!((earliest_us..block.watermark_us()).contains(&frame.time_us));

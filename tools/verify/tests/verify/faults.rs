@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use crosstap_record::{PartialReason, Record};
+use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
 use crosstap_verify::{Fault, Measure, Options, Report, check_records};
 
 use crate::{perfect_records, traffic};
@@ -10,7 +11,7 @@ fn check_with(options: Options, change: impl FnOnce(Record) -> Vec<Record>) -> R
     let traffic = traffic();
     let mut records = perfect_records(&traffic);
     let long = |r: &Record| {
-        r.c2s.sightings > 9 && r.s2c.sightings > 9 && r.last_seen_us > r.first_seen_us + 5_000_000
+        r.c2s.sightings > 9 && r.s2c.sightings > 9 && r.last_seen_us > r.first_seen_us + 5 * SECOND
     };
     let record = records.swap_remove(records.iter().position(long).unwrap());
     records.extend(change(record));
@@ -32,7 +33,7 @@ fn edited(edit: impl FnOnce(&mut Record)) -> impl FnOnce(Record) -> Vec<Record> 
 fn halves(record: Record, partial: [bool; 2]) -> Vec<Record> {
     let mut pieces = vec![record.clone(), record];
     pieces[0].last_seen_us = pieces[0].first_seen_us;
-    pieces[1].first_seen_us += 4_000_000;
+    pieces[1].first_seen_us += 4 * SECOND;
     (pieces[0].c2s.sightings, pieces[0].c2s.sighted_bytes, pieces[0].s2c) = (1, 0, Default::default());
     pieces[1].c2s.sightings -= 1;
     pieces[1].resumed_from_us = Some(pieces[0].first_seen_us);
@@ -64,7 +65,7 @@ fn lost_repeated_and_invented_records_fail() {
     caught(check(|record| vec![record.clone(), record]), Fault::Split);
     let stranger = |record: Record| Record { client: "192.0.2.1:9".parse().unwrap(), ..record };
     caught(check(|record| vec![record.clone(), stranger(record)]), Fault::Extra);
-    let early = |record: Record| Record { first_seen_us: record.first_seen_us - 1, ..record };
+    let early = |record: Record| Record { first_seen_us: record.first_seen_us - MICROSECOND, ..record };
     caught(check(|record| vec![record.clone(), early(record)]), Fault::Extra);
 }
 
@@ -112,7 +113,7 @@ fn a_later_piece_must_name_the_first_and_keep_its_roles_and_isn() {
     };
     let report = later(impatient, |_| {});
     assert!(report.passed() && report.counted == report.connections, "{report}");
-    caught(later(impatient, |piece| piece.resumed_from_us = Some(1)), Fault::Chain);
+    caught(later(impatient, |piece| piece.resumed_from_us = Some(CaptureTime::from_micros(1))), Fault::Chain);
     caught(later(impatient, |piece| piece.client_isn = None), Fault::Chain);
     caught(later(impatient, |piece| piece.roles_guessed = true), Fault::Chain);
 

@@ -1,6 +1,7 @@
 //! The reason `after_gap` excuses a record's origin, and nothing else.
 
 use crosstap_record::{Handshake, PartialReason, Record};
+use crosstap_timing::CaptureTime;
 use crosstap_verify::is_in_reference;
 
 use crate::{perfect_records, traffic};
@@ -9,10 +10,10 @@ use crate::{perfect_records, traffic};
 fn only_a_marked_record_may_have_another_origin() {
     let mut first = perfect_records(&traffic()).remove(0);
     first.handshake = Handshake::Complete;
-    let later = Record { resumed_from_us: Some(1), ..first.clone() };
+    let later = Record { resumed_from_us: Some(CaptureTime::from_micros(1)), ..first.clone() };
     let [attempt, established] = [Handshake::Unanswered, Handshake::Complete].map(|handshake| Record {
-        first_seen_us: 1,
-        last_seen_us: 1,
+        first_seen_us: CaptureTime::from_micros(1),
+        last_seen_us: CaptureTime::from_micros(1),
         handshake,
         ..first.clone()
     });

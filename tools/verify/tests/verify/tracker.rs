@@ -2,6 +2,7 @@
 
 use crosstap_analyze::{Analysis, Rules, Settings};
 use crosstap_record::Record;
+use crosstap_timing::{MILLISECOND, SECOND};
 use crosstap_traffic::Traffic;
 use crosstap_verify::{Fault, Options, Report, check_records, taps};
 
@@ -11,7 +12,11 @@ fn analyse(profile: &str) -> Report {
 }
 
 fn records_of(traffic: &Traffic) -> Vec<Record> {
-    let rules = Rules { idle_timeout_us: 18_000_000, resume_window_us: 600_000_000, max_skew_us: 250_000 };
+    let rules = Rules {
+        idle_timeout_us: 18 * SECOND,
+        resume_window_us: 600 * SECOND,
+        max_skew_us: 250 * MILLISECOND,
+    };
     let analysis =
         Analysis::new(taps(traffic), Settings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
     let mut records = Vec::new();

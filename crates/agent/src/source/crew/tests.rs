@@ -4,13 +4,13 @@ use std::sync::Once;
 
 use crosstap_protocol::clock::{Estimate, Reading};
 use crosstap_slice::{Batch, Sharding};
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND, SignedMicros, SteadyTime};
 use crosstap_traffic::{Block, Profile, Traffic};
 
 use super::*;
 
 struct Owned {
-    time_us: u64,
+    time_us: CaptureTime,
     wire_len: u32,
     data: Vec<u8>,
     restamped: bool,
@@ -60,12 +60,17 @@ struct Made {
 }
 
 fn feed(frames: &[Owned], round_frames: usize, threads: usize) -> Made {
-    let clocks = |wall_us| {
-        let cluster = Estimate { offset_us: 0, transit_us: 0 };
-        Reading { steady: SteadyTime::from_micros(wall_us), wall_us, has_stepped: false, cluster }
+    let clocks = |now_us: CaptureTime| {
+        let cluster = Estimate { offset_us: SignedMicros::ZERO, transit_us: Micros::ZERO };
+        Reading {
+            steady: SteadyTime::ZERO + now_us.since_zero(),
+            wall_us: now_us.as_wall(),
+            has_stepped: false,
+            cluster,
+        }
     };
     let (start_us, crew) =
-        (frames[0].time_us / SECOND * SECOND, (threads > 0).then(|| Crew::new(threads).unwrap()));
+        (frames[0].time_us.floor(SECOND), (threads > 0).then(|| Crew::new(threads).unwrap()));
     let mut guard =
         ClockGuard::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4, clocks(start_us), start_us);
     guard.set_sealing_threads(threads);
@@ -101,7 +106,7 @@ fn packets(batches: &[Batch]) -> usize {
 /// The seconds of the minute in which lossy batches end, apart from those at the feed's start and stop.
 fn gaps(made: &Made) -> Vec<u64> {
     let inner = &made.batches[1..made.batches.len() - 1];
-    inner.iter().filter(|batch| batch.lossy).map(|batch| batch.to_us / SECOND % 60).collect()
+    inner.iter().filter(|batch| batch.lossy).map(|batch| batch.to_us.since_zero().as_secs() % 60).collect()
 }
 
 #[test]
@@ -113,10 +118,10 @@ fn an_elephant_among_other_traffic_in_rounds_that_exceed_the_pieces() {
 #[test]
 fn odd_frames_of_every_kind_and_a_dark_mirror() {
     let mut frames = generate("demo,taps=1,pps=8k,established=300,duration=10s");
-    frames.retain(|frame| !(5..7).contains(&(frame.time_us / SECOND % 60)));
+    frames.retain(|frame| !(5..7).contains(&(frame.time_us.since_zero().as_secs() % 60)));
     for (at, frame) in frames.iter_mut().enumerate() {
         match at % 997 {
-            100 => frame.time_us -= 700,
+            100 => frame.time_us -= Micros::from_micros(700),
             200 => frame.restamped = true,
             300..320 => frame.segment_len = NonZeroU16::new(500),
             400..420 => frame.data[12..14].copy_from_slice(&[8, 6]),
@@ -148,7 +153,7 @@ fn erspan_frames_that_overtake_each_other_or_are_lost() {
         frames[at - 1].time_us = frames[at].time_us;
         frames.swap(at - 1, at);
     }
-    frames.remove(frames.partition_point(|frame| frame.time_us % (60 * SECOND) < 5 * SECOND / 2));
+    frames.remove(frames.partition_point(|frame| frame.time_us.since_zero() % MINUTE < 5 * SECOND / 2));
     let made = assert_same_with_help(&frames, 8 * PIECE_FRAMES);
     assert_eq!((gaps(&made), packets(&made.batches)), (vec![3], frames.len()));
 }
@@ -157,12 +162,13 @@ fn erspan_frames_that_overtake_each_other_or_are_lost() {
 fn a_tunnel_that_goes_dark_while_plain_traffic_goes_on() {
     let mut frames = generate("demo,taps=1,pps=8k,established=300,duration=10s");
     for (at, frame) in frames.iter_mut().enumerate() {
-        if at % 5 == 0 && !(5..7).contains(&(frame.time_us / SECOND % 60)) {
+        if at % 5 == 0 && !(5..7).contains(&(frame.time_us.since_zero().as_secs() % 60)) {
             let protocol_at = if frame.data[12] == 8 { 23 } else { 20 };
             frame.data[protocol_at] = 17;
         }
     }
-    let tunnelled = frames.iter_mut().filter(|frame| !(5..7).contains(&(frame.time_us / SECOND % 60)));
+    let tunnelled =
+        frames.iter_mut().filter(|frame| !(5..7).contains(&(frame.time_us.since_zero().as_secs() % 60)));
     tunnelled.for_each(|frame| frame.wrap_in_vxlan(2));
     // The plain packets have ended the earlier batches by the time that the darkness is known.
     assert_eq!(gaps(&assert_same_with_help(&frames, 9000)), [7, 8]);

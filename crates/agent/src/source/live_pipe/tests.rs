@@ -5,20 +5,20 @@ use crosstap_protocol::clock::{ClockGuard, Estimate, Reading};
 use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ToNode};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
-use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
 use tempfile::NamedTempFile;
 
 use super::*;
 use crate::history::{self, Event, History};
 
-const EPOCH_US: u64 = 1_800_000_000 * SECOND;
+const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 fn clocks(ms: u64) -> Reading {
     Reading {
-        steady: SteadyTime::from_micros(ms * MILLISECOND),
-        wall_us: EPOCH_US + ms * MILLISECOND,
+        steady: SteadyTime::from_millis(ms),
+        wall_us: EPOCH_US.as_wall() + ms * MILLISECOND,
         has_stepped: false,
-        cluster: Estimate { offset_us: EPOCH_US as i64, transit_us: 0 },
+        cluster: Estimate { offset_us: EPOCH_US.since_zero().signed(), transit_us: Micros::ZERO },
     }
 }
 
@@ -29,7 +29,7 @@ fn syn(port: u64) -> Vec<u8> {
 }
 
 fn stamped(stamp_ms: u64, data: &[u8]) -> Frame<'_> {
-    Frame { time_us: clocks(stamp_ms).wall_us, link_type: link_type::RAW, wire_len: 40, data }
+    Frame { time_us: clocks(stamp_ms).wall_us.as_capture(), link_type: link_type::RAW, wire_len: 40, data }
 }
 
 struct Tap {
@@ -57,7 +57,7 @@ impl Tap {
     }
 
     fn notice(&mut self, notice: Notice) {
-        self.pipe.handle_notice(notice, clocks(self.now_ms).wall_us);
+        self.pipe.handle_notice(notice, clocks(self.now_ms).wall_us.as_capture());
     }
 
     /// A new connection's SYN arrives.
@@ -78,7 +78,7 @@ impl Tap {
             self.now_ms += ROUND.as_millis() as u64;
             self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
             arrive(self, self.now_ms);
-            self.pipe.handle_round(clocks(self.now_ms).wall_us);
+            self.pipe.handle_round(clocks(self.now_ms).wall_us.as_capture());
         }
     }
 
@@ -110,7 +110,7 @@ impl Tap {
 
     /// The span in milliseconds, whether it is lossy, and the packets of each batch that has left since the start.
     fn batches(&self) -> Vec<(u64, u64, bool, u32)> {
-        let ms = |time_us: u64| time_us.saturating_sub(EPOCH_US) / MILLISECOND;
+        let ms = |time_us: CaptureTime| time_us.saturating_since(EPOCH_US) / MILLISECOND;
         let batch = |line: history::Line| match line.event {
             Event::Pushed { from_us, to_us, lossy, slices, .. } if to_us > EPOCH_US => {
                 Some((ms(from_us), ms(to_us), lossy, slices.iter().map(|slice| slice.1).sum()))

@@ -8,6 +8,7 @@ use crosstap_agent::{Fleet, wall_us};
 use crosstap_export::{Labels, decode_records, layout};
 use crosstap_local::{LocalCluster, Usage};
 use crosstap_sink::Sink;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, WallTime};
 
 use crate::process;
 
@@ -25,8 +26,8 @@ pub struct Meter {
 
 /// At `wall_us`, the slowest tap had not passed `capture_us`.
 struct Watermark {
-    wall_us: u64,
-    capture_us: u64,
+    wall_us: WallTime,
+    capture_us: CaptureTime,
 }
 
 /// The nodes' memory when they held the most connections.
@@ -69,7 +70,7 @@ impl Meter {
             node_cpu,
             idle_resident_bytes,
             last_status: Instant::now(),
-            watermarks: vec![Watermark { wall_us: wall_us(), capture_us: 0 }],
+            watermarks: vec![Watermark { wall_us: wall_us(), capture_us: CaptureTime::ZERO }],
             peak: Peak::default(),
         })
     }
@@ -129,17 +130,18 @@ impl Run {
     /// The longest time from the slowest tap's watermark passing a record's last packet to the moment
     /// that the record's file got its name in the sink, which must be a directory.
     pub async fn worst_delay(&self, sink: &Sink) -> anyhow::Result<Duration> {
-        let (mut labels, mut worst_us) = (Labels::default(), 0);
+        let (mut labels, mut worst_us) = (Labels::default(), Micros::ZERO);
         for path in sink.list(layout::RECORDS).await? {
-            let mut oldest_us = u64::MAX;
+            let mut oldest_us = CaptureTime::MAX;
             decode_records(sink.get(&path).await?, &mut labels, |record| {
                 oldest_us = oldest_us.min(record.last_seen_us)
             })?;
             let file = Path::new(sink.address()).join(path).metadata()?;
-            let published_us = file.ctime() as u64 * 1_000_000 + file.ctime_nsec() as u64 / 1000;
+            let published_us =
+                WallTime::from_secs(file.ctime() as u64) + file.ctime_nsec() as u64 / 1000 * MICROSECOND;
             let last_behind = self.watermarks.partition_point(|mark| mark.capture_us <= oldest_us) - 1;
-            worst_us = worst_us.max(published_us.saturating_sub(self.watermarks[last_behind].wall_us));
+            worst_us = worst_us.max(published_us.saturating_since(self.watermarks[last_behind].wall_us));
         }
-        Ok(Duration::from_micros(worst_us))
+        Ok(worst_us.to_duration())
     }
 }

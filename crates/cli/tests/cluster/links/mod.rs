@@ -13,15 +13,16 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use crosstap_agent::wall_us;
 use crosstap_config::Config;
-use crosstap_export::layout::MINUTE_US;
+use crosstap_export::layout::minute_start;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_report::text::Value;
 use crosstap_testkit::{add_tun, enter_namespace};
+use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND};
 use rustix::process::Signal;
 
 use self::network::{Delays, EXTRA_DELAY, Fault, Load, Network, Route, Switches, Truths};
+use crate::harness::capture_now;
 use crate::harness::*;
 
 const DEADLINE: Duration = Duration::from_secs(30);
@@ -30,7 +31,6 @@ const FAULTS_LAST: Duration = Duration::from_secs(32);
 /// Only a tap that has been busy for 3 s can go dark, and the links can be in the reports sooner than that.
 const BUSY_AFTER: Duration = Duration::from_secs(5);
 const OVERFLOW_EVERY: Duration = Duration::from_secs(5);
-const SECOND_US: u64 = 1_000_000;
 
 const ROUTES: &[Route] = &[
     Route { tap: "loss-long", fault: Fault::Loss, load: Load::OneTransfer },
@@ -85,7 +85,7 @@ fn loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail() {
         scope.spawn(|| keep_overflowing(&mut taps[1], &flooded, &switches));
         spoil_links(&rig, &switches);
         switches.stop.store(true, Relaxed);
-        let (stop_us, (truths, delays)) = (wall_us(), running.join().unwrap());
+        let (stop_us, (truths, delays)) = (capture_now(), running.join().unwrap());
         check_counts(&rig, &truths);
         check_places(&rig, &delays);
         check_other_taps(&rig, stop_us);
@@ -103,7 +103,7 @@ impl Drop for StopOnDrop<'_> {
 
 /// Every few seconds, gives a tap more packets than its capture rings hold while it cannot read them.
 fn keep_overflowing(tap: &mut Job, interface: &File, switches: &Switches) {
-    let mut packet = crate::live::pcap_syn(0, 1)[16..].to_vec();
+    let mut packet = crate::live::pcap_syn(CaptureTime::ZERO, 1)[16..].to_vec();
     packet.resize(200, 0);
     while !switches.stop.load(Relaxed) {
         tap.process.signal(Signal::STOP).unwrap();
@@ -129,14 +129,15 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
     assert_eq!(report(&rig.sink(), "loss --by link"), []);
     thread::sleep(BUSY_AFTER.saturating_sub(began.elapsed()));
     // The faults' first minute must hold enough of them to be judged, and a stall of the links ends the taps' busy time.
-    while !(2..50).contains(&(wall_us() % MINUTE_US / SECOND_US))
-        || wall_us() < switches.stalled_us.load(Relaxed) + BUSY_AFTER.as_micros() as u64
+    while !(2..50).contains(&(capture_now().since_zero() % MINUTE / SECOND))
+        || capture_now()
+            < CaptureTime::from_micros(switches.stalled_us.load(Relaxed)) + Micros::from_duration(BUSY_AFTER)
     {
         assert!(began.elapsed() < 2 * LIMIT, "the links' thread keeps stalling");
         thread::sleep(Duration::from_millis(300));
     }
     switches.faults.store(true, Relaxed);
-    let (began, fault_us) = (Instant::now(), wall_us());
+    let (began, fault_us) = (Instant::now(), capture_now());
     let mut unseen: Vec<_> = ROUTES
         .iter()
         .filter(|route| !matches!(route.fault, Fault::None | Fault::DarkMirror | Fault::Drain { .. }))
@@ -156,16 +157,14 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
 }
 
 /// Whether the row of the minute in which the fault began shows it.
-fn has_shown(rig: &Rig, route: &Route, fault_us: u64) -> bool {
+fn has_shown(rig: &Rig, route: &Route, fault_us: CaptureTime) -> bool {
     let kind = if route.fault == Fault::Delay { "rtt" } else { "loss" };
-    minutes(rig, kind, route).get(&time(fault_us - fault_us % MINUTE_US)).is_some_and(|row| {
-        match route.fault {
-            Fault::Dead | Fault::Failover => {
-                (0..=2).any(|late| row["dead_since"] == time((fault_us / SECOND_US + 1 - late) * SECOND_US))
-            }
-            Fault::Delay => number(row, "delay_max_us") >= EXTRA_DELAY.as_micros() as f64,
-            _ => number(row, "lost_between_taps") > 0.0,
+    minutes(rig, kind, route).get(&time(fault_us.floor(MINUTE))).is_some_and(|row| match route.fault {
+        Fault::Dead | Fault::Failover => {
+            (0..=2).any(|late| row["dead_since"] == time(fault_us.floor(SECOND) + SECOND - late * SECOND))
         }
+        Fault::Delay => number(row, "delay_max_us") >= EXTRA_DELAY.as_micros() as f64,
+        _ => number(row, "lost_between_taps") > 0.0,
     })
 }
 
@@ -216,12 +215,12 @@ fn is_slow(row: &Row) -> bool {
 }
 
 /// The report's extremes are times that packets really took, and a link is slow only if it really was.
-fn check_delay(row: &Row, delays_us: &[RangeInclusive<u64>]) {
-    let [min_us, mean_us, max_us] =
-        ["delay_min_us", "delay_mean_us", "delay_max_us"].map(|column| number(row, column) as u64);
-    let true_mean_us = delays_us.iter().map(RangeInclusive::end).sum::<u64>() / delays_us.len() as u64;
+fn check_delay(row: &Row, delays_us: &[RangeInclusive<Micros>]) {
+    let [min_us, mean_us, max_us] = ["delay_min_us", "delay_mean_us", "delay_max_us"]
+        .map(|column| Micros::from_micros(number(row, column) as u64));
+    let true_mean_us = delays_us.iter().map(|bounds| *bounds.end()).sum::<Micros>() / delays_us.len() as u64;
     eprintln!(
-        "{}: delay {min_us} to {max_us} us, mean {mean_us}, truly {true_mean_us}",
+        "{}: delay {min_us:?} to {max_us:?}, mean {mean_us:?}, truly {true_mean_us:?}",
         row["downstream_tap"]
     );
     let is_true = |us| delays_us.iter().any(|bounds| bounds.contains(&us));
@@ -230,7 +229,7 @@ fn check_delay(row: &Row, delays_us: &[RangeInclusive<u64>]) {
     let route = ROUTES.iter().find(|route| route.tap == row["downstream_tap"]);
     // A transfer is timed once in 10 s, so one late packet, which is its maximum, can make its mean.
     let may_be_slow = route.is_some_and(|route| route.load == Load::OneTransfer)
-        || true_mean_us > EXTRA_DELAY.as_micros() as u64 / 8;
+        || true_mean_us > Micros::from_duration(EXTRA_DELAY) / 8;
     match route.is_some_and(|route| route.fault == Fault::Delay) {
         true => assert!(is_slow(row), "it shows no delay: {row:#?}"),
         false => assert!(!is_slow(row) || may_be_slow, "it shows a delay: {row:#?}"),
@@ -238,10 +237,10 @@ fn check_delay(row: &Row, delays_us: &[RangeInclusive<u64>]) {
 }
 
 /// They really were failing until the faults ended, and no other was.
-fn check_other_taps(rig: &Rig, stop_us: u64) {
+fn check_other_taps(rig: &Rig, stop_us: CaptureTime) {
     let gaps = report(&rig.sink(), "gaps");
     for before_end in [2 * OVERFLOW_EVERY, DEADLINE] {
-        let since = time(stop_us - before_end.as_micros() as u64);
+        let since = time(stop_us - Micros::from_duration(before_end));
         let failing: BTreeSet<_> =
             gaps.iter().filter(|gap| gap["to"] > since).map(|gap| &*gap["tap"]).collect();
         assert_eq!(failing, ["dead", "down", "dropping"].into(), "since {since}: {gaps:#?}");
@@ -260,7 +259,7 @@ fn check_counts(rig: &Rig, truths: &Truths) {
                     && (number(row, "lost_between_taps") - truth.lost as f64).abs() <= 3.0
             };
             let row = loop {
-                let row = minutes(rig, "loss", route).remove(&time(minute * MINUTE_US));
+                let row = minutes(rig, "loss", route).remove(&time(minute_start(minute)));
                 if row.as_ref().map_or(truth.packets <= 100, is_right) {
                     break row.unwrap_or_default();
                 }
@@ -297,6 +296,6 @@ fn number(row: &Row, column: &str) -> f64 {
     row[column].parse().unwrap_or(0.0)
 }
 
-fn time(time_us: u64) -> String {
-    serde_json::to_value(Value::Time(time_us as i64)).unwrap().as_str().unwrap().to_owned()
+fn time(time_us: CaptureTime) -> String {
+    serde_json::to_value(Value::Time(time_us)).unwrap().as_str().unwrap().to_owned()
 }

@@ -18,9 +18,11 @@ use std::sync::mpsc;
 use std::thread::{self, Scope};
 use std::time::{Duration, Instant};
 
-use crosstap_agent::wall_us;
+use crate::harness::capture_now;
+
 use crosstap_export::layout::minute_of;
 use crosstap_testkit::{add_tun, enter_namespace, ip};
+use crosstap_timing::{CaptureTime, Micros};
 
 const LINK_DELAY: Duration = Duration::from_millis(2);
 pub const EXTRA_DELAY: Duration = Duration::from_millis(50);
@@ -83,9 +85,9 @@ pub struct Truth {
 /// By the route's tap and the minute.
 pub type Truths = BTreeMap<(&'static str, u64), Truth>;
 
-/// By the far tap: for each packet, the bounds of its time from `core` to there, in microseconds.
+/// By the far tap: for each packet, the bounds of its time from `core` to there.
 /// On a busy machine the thread that carries the links runs late, and a sound link really is slow for a moment.
-pub type Delays = BTreeMap<&'static str, Vec<RangeInclusive<u64>>>;
+pub type Delays = BTreeMap<&'static str, Vec<RangeInclusive<Micros>>>;
 
 #[derive(Default)]
 pub struct Switches {
@@ -178,7 +180,7 @@ impl Network {
         let take = |wire| if switches.stop.load(Relaxed) { None } else { receive(wire) };
         while !switches.stop.load(Relaxed) || links.iter().any(|(_, queue)| !queue.is_empty()) {
             if std::mem::replace(&mut round, Instant::now()).elapsed() > STALL {
-                switches.stalled_us.store(wall_us(), Relaxed);
+                switches.stalled_us.store(capture_now().as_micros(), Relaxed);
             }
             began = began.or(switches.faults.load(Relaxed).then(Instant::now));
             let fault_of = |route: &Route| if began.is_some() { route.fault } else { Fault::None };
@@ -208,7 +210,7 @@ impl Network {
                 let is_lost = fault == Fault::Dead
                     || (fault == Fault::Failover && !has_lasted(FAILOVER_AFTER))
                     || (fault == Fault::Loss && has_data && *segments % LOSS_ONE_IN == 0);
-                let truth = truths.entry((route.tap, minute_of(wall_us()))).or_default();
+                let truth = truths.entry((route.tap, minute_of(capture_now()))).or_default();
                 (truth.packets, truth.lost) = (truth.packets + 1, truth.lost + u64::from(is_lost));
                 if !is_lost {
                     pass_router(&mut packet);
@@ -221,8 +223,8 @@ impl Network {
                     let (_, far_tap, entered_us, packet) = queue.pop_front().unwrap();
                     if let Some((name, mirror)) = far_tap {
                         let left_us = send_timed(mirror, &packet);
-                        let least_us = left_us.start().saturating_sub(*entered_us.end());
-                        delays.entry(name).or_default().push(least_us..=left_us.end() - entered_us.start());
+                        let least_us = left_us.start().saturating_since(*entered_us.end());
+                        delays.entry(name).or_default().push(least_us..=*left_us.end() - *entered_us.start());
                     }
                     if !has_vanished(&packet[DESTINATION_AT..]) {
                         send(clients, &packet);
@@ -319,10 +321,10 @@ pub fn send(mut wire: &File, packet: &[u8]) {
 }
 
 /// Gives the time within which the kernel stamped the packet.
-fn send_timed(wire: &File, packet: &[u8]) -> RangeInclusive<u64> {
-    let before_us = wall_us();
+fn send_timed(wire: &File, packet: &[u8]) -> RangeInclusive<CaptureTime> {
+    let before_us = capture_now();
     send(wire, packet);
-    before_us..=wall_us()
+    before_us..=capture_now()
 }
 
 /// Takes one off the TTL, and updates the header's checksum (RFC 1624).

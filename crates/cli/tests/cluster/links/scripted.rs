@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SignedMicros};
 use tempfile::TempDir;
 
 use super::network::{EXTRA_DELAY, Fault, Load};
@@ -40,14 +41,14 @@ const DETOURS: [Routes; 2] = [Routes { s2c: &["a", "c"], ..BACK }, Routes { s2c:
 
 #[derive(Default)]
 struct Captures {
-    /// By tap: each packet with its time in microseconds.
-    packets: BTreeMap<&'static str, Vec<(u64, Vec<u8>)>>,
+    /// By tap: each packet with its time from the start.
+    packets: BTreeMap<&'static str, Vec<(CaptureTime, Vec<u8>)>>,
     /// This tap's file is cut short at this time.
-    cut: Option<(&'static str, u64)>,
+    cut: Option<(&'static str, CaptureTime)>,
     /// The taps are on one switch, and b's clock is ahead by this.
-    switched_offset_us: Option<i64>,
+    switched_offset_us: Option<SignedMicros>,
     /// From this time on, packets take longer to reach b.
-    slow_from_us: Option<u64>,
+    slow_from_us: Option<CaptureTime>,
     has_one_client: bool,
     clients: u16,
     ip_id: u16,
@@ -57,12 +58,12 @@ struct Captures {
 struct Flow<'a> {
     captures: &'a mut Captures,
     ends: [Address; 2],
-    now_us: u64,
+    now_us: CaptureTime,
 }
 
 impl Flow<'_> {
     fn at(&mut self, second: u32) -> &mut Self {
-        self.now_us = u64::from(second) * 1_000_000 + 100_000;
+        self.now_us = CaptureTime::from_secs(second.into()) + 100 * MILLISECOND;
         self
     }
 
@@ -92,9 +93,10 @@ impl Flow<'_> {
                 [ports.as_flattened(), numbers.as_flattened(), &[0x50, flags, 1, 0, 0, 0, 0, 0]].concat();
             let is_slow =
                 *tap == "b" && self.captures.slow_from_us.is_some_and(|from_us| self.now_us >= from_us);
-            self.now_us += 2_000 + if is_slow { EXTRA_DELAY.as_micros() as u64 } else { 0 };
-            let offset_us = self.captures.switched_offset_us.filter(|_| *tap == "b").unwrap_or(0);
-            let time_us = self.now_us.wrapping_add_signed(offset_us);
+            self.now_us +=
+                2 * MILLISECOND + if is_slow { Micros::from_duration(EXTRA_DELAY) } else { Micros::ZERO };
+            let offset_us = self.captures.switched_offset_us.filter(|_| *tap == "b").unwrap_or_default();
+            let time_us = self.now_us.saturating_add_signed(offset_us);
             self.captures.packets.entry(tap).or_default().push((time_us, [ip, tcp].concat()));
         }
         self
@@ -157,8 +159,11 @@ impl Captures {
     fn flow(&mut self, second: u32, server: Address) -> Flow<'_> {
         self.clients += 1;
         let [high, low] = if self.has_one_client { [0, 1] } else { self.clients.to_be_bytes() };
-        let mut flow =
-            Flow { ends: [([10, 1, high, low], 10_000 + self.clients), server], captures: self, now_us: 0 };
+        let mut flow = Flow {
+            ends: [([10, 1, high, low], 10_000 + self.clients), server],
+            captures: self,
+            now_us: CaptureTime::ZERO,
+        };
         flow.at(second);
         flow
     }
@@ -210,7 +215,12 @@ impl Captures {
             let mut bytes = PCAP_HEADER.map(u32::to_le_bytes).concat();
             for (time_us, packet) in packets {
                 let len = u16::from_be_bytes([packet[2], packet[3]]).into();
-                let head = [START_S + (*time_us / 1_000_000) as u32, (*time_us % 1_000_000) as u32, 40, len];
+                let head = [
+                    START_S + time_us.since_zero().as_secs() as u32,
+                    (time_us.since_zero() % SECOND).as_narrow(),
+                    40,
+                    len,
+                ];
                 bytes.extend(head.map(u32::to_le_bytes).as_flattened().iter().chain(&*packet));
                 if self.cut.is_some_and(|cut| cut.0 == *tap && cut.1 <= *time_us) {
                     bytes.pop();
@@ -312,7 +322,7 @@ fn a_links_rate_of_loss_is_of_its_segments_however_many_bare_acks_cross_it() {
         for index in 0..99 {
             flow.at(31 + index);
             if index == 50 {
-                flow.server(&["a"], ACK, 1 + 100 * index, uploaded, 100).now_us += 300_000;
+                flow.server(&["a"], ACK, 1 + 100 * index, uploaded, 100).now_us += 300 * MILLISECOND;
             }
             flow.server(BACK.s2c, ACK, 1 + 100 * index, uploaded, 100).client(
                 BACK.c2s,
@@ -485,11 +495,11 @@ fn a_link_that_the_route_has_left_is_not_dead_although_idle_receivers_have_gone(
 
 #[test]
 fn a_gap_of_the_far_tap_hides_neither_loss_nor_death_and_makes_up_neither() {
-    let mut captures = Captures { cut: Some(("b", 95_000_000)), ..Captures::new() };
+    let mut captures = Captures { cut: Some(("b", CaptureTime::from_secs(95))), ..Captures::new() };
     let dir = captures.transfers(BACK, |flow| _ = flow.stall(96..END_S, &["a"], 64)).analyze();
     assert_eq!((dead_links(&dir, ""), losses(&dir)), (vec!["a>b 01:36-".into()], vec!["a>b 15".into()]));
 
-    let mut captures = Captures { cut: Some(("b", 95_000_000)), ..Captures::new() };
+    let mut captures = Captures { cut: Some(("b", CaptureTime::from_secs(95))), ..Captures::new() };
     captures.transfers(BACK, |flow| _ = flow.segments(96..99, BACK, 64).stall(100..END_S, BACK.s2c, 67));
     assert_eq!(losses(&captures.analyze()), NONE);
 }
@@ -498,14 +508,14 @@ fn a_gap_of_the_far_tap_hides_neither_loss_nor_death_and_makes_up_neither() {
 #[test]
 fn between_taps_with_equal_ttls_the_rate_does_not_depend_on_the_clocks() {
     for routes in [BACK, Routes { c2s: &["b", "a"], ..BACK }] {
-        for offset_us in [0, -3_000, 3_000] {
+        for offset_us in [0, -3, 3].map(SignedMicros::from_millis) {
             let mut captures = Captures { switched_offset_us: Some(offset_us), ..Captures::new() };
             (0..4).for_each(|_| _ = captures.transfer(30..39, routes));
             captures.transfer(30..33, routes).retry([34], &["a"], 3).segments(35..41, routes, 3);
             assert_eq!(
                 links(&captures.analyze(), "loss", "packets"),
                 ["a>b 51"],
-                "{:?} {offset_us}",
+                "{:?} {offset_us:?}",
                 routes.c2s
             );
         }
@@ -520,7 +530,7 @@ fn each_link_of_a_series_has_its_packets_and_its_loss_in_their_minute() {
         flow.at(second);
         if (71..76).contains(&second) || second == 130 {
             flow.server(if second == 130 { &["a"] } else { &["a", "b"] }, ACK, 1 + 100 * index, 1, 100)
-                .now_us += 700_000;
+                .now_us += 700 * MILLISECOND;
         }
         flow.segment(routes, index);
     }
@@ -538,7 +548,7 @@ fn each_link_of_a_series_has_its_packets_and_its_loss_in_their_minute() {
 #[test]
 fn of_all_routes_only_those_with_a_delay_are_slow() {
     let slow = ROUTES.iter().filter(|route| {
-        let slow_from_us = (route.fault == Fault::Delay).then_some(95_000_000);
+        let slow_from_us = (route.fault == Fault::Delay).then_some(CaptureTime::from_secs(95));
         let mut captures = Captures { slow_from_us, ..Captures::new() };
         let later = match route.fault {
             Fault::DarkMirror | Fault::Drain { to_backup: false } => DETOURS[1],

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use crosstap_timing::MINUTE;
 use rand::prelude::*;
 use serde_json::Value;
 
@@ -23,7 +24,7 @@ fn ship_through_kills(source: &mut Source, options: &str, mut kill_target: impl 
     for round in 0..rounds {
         let receipts = source.receipts();
         for file in 0..FILES_IN_A_ROUND {
-            source.maker.time_us = START_US + rng.random_range(0..5) * 60_000_000;
+            source.maker.time_us = START_US + rng.random_range(0..5) * MINUTE;
             let records = Vec::from_iter(source.maker.by_ref().take(rng.random_range(1..400)));
             for _ in 0..rng.random_range(1..=2) {
                 source.publish(&format!("n-{round}-{file}"), &records);

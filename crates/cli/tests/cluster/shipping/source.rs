@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_testkit::{PushWhole, RecordMaker};
+use crosstap_timing::CaptureTime;
 use tempfile::TempDir;
 
 use super::json_lines;
@@ -15,7 +16,7 @@ use crate::harness::{block_on, crosstap, open, succeed};
 /// A tap's name that would break a query if it were pasted in.
 pub const AWKWARD_TAP: &str = r"a'?\{é}`--";
 /// 2026-01-01 23:59:30
-pub const START_US: u64 = 1_767_311_970_000_000;
+pub const START_US: CaptureTime = CaptureTime::from_secs(1_767_311_970);
 
 pub struct Source {
     dir: TempDir,

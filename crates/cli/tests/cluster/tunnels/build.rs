@@ -3,19 +3,19 @@
 use std::net::{IpAddr, Ipv6Addr};
 use std::process::Command;
 
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND};
 use serde_json::Value;
 use tempfile::TempDir;
 
 use crate::harness::crosstap;
 
-pub const START_US: u64 = 1_700_000_000_000_000;
-pub const SECOND: u64 = 1_000_000;
+pub const START_US: CaptureTime = CaptureTime::from_secs(1_700_000_000);
 pub const TCP: u8 = 6;
 pub const UDP: u8 = 17;
 pub const GRE: u8 = 47;
 
 /// A time from the start, and an IP packet.
-pub type Frame = (u64, Vec<u8>);
+pub type Frame = (Micros, Vec<u8>);
 
 /// Source, then destination.
 pub type Ends = [IpAddr; 2];
@@ -60,7 +60,7 @@ impl Setting {
 
     /// A download of so many flights, 42 ms apart. Each packet comes with whether the client sent it. All times are
     /// multiples of 100 µs from `start_us`.
-    pub fn download(self, port: u16, start_us: u64, flights: u32) -> Vec<(bool, Frame)> {
+    pub fn download(self, port: u16, start_us: Micros, flights: u32) -> Vec<(bool, Frame)> {
         const SYN: u8 = 0x02;
         const ACK: u8 = 0x10;
         const FIN: u8 = 0x11;
@@ -84,7 +84,7 @@ impl Setting {
             if !self.is_v6 {
                 packet[4..6].copy_from_slice(&(1 + packets.len() as u16).to_be_bytes());
             }
-            packets.push((is_clients, (start_us + time_us, packet)));
+            packets.push((is_clients, (start_us + Micros::from_micros(time_us), packet)));
         };
         send(0, true, SYN, 0);
         send(24_000, false, SYN | ACK, 0);
@@ -110,7 +110,7 @@ impl Setting {
             sorted(seen.cloned().map(|(is_clients, (time_us, mut packet))| {
                 let is_later = self.layout == Layout::Series && is_clients != is_first;
                 packet[if self.is_v6 { 7 } else { 8 }] -= u8::from(is_later);
-                (time_us + 1000 * u64::from(is_later), packet)
+                (time_us + u64::from(is_later) * MILLISECOND, packet)
             }))
         };
         if self.layout == Layout::OneTap { vec![tap(true)] } else { vec![tap(true), tap(false)] }
@@ -161,8 +161,13 @@ pub fn gre(ends: Ends, header: &[u8], packet: &[u8]) -> Vec<u8> {
 }
 
 /// One record of a pcap. A packet may be shorter than its header says.
-pub fn pcap_record(time_us: u64, frame: &[u8], wire_len: usize) -> Vec<u8> {
-    let words = [time_us / SECOND, time_us % SECOND, frame.len() as u64, wire_len as u64];
+pub fn pcap_record(time_us: CaptureTime, frame: &[u8], wire_len: usize) -> Vec<u8> {
+    let words = [
+        time_us.since_zero().as_secs(),
+        (time_us.since_zero() % SECOND).as_micros(),
+        frame.len() as u64,
+        wire_len as u64,
+    ];
     [words.map(|word| (word as u32).to_le_bytes()).as_flattened(), frame].concat()
 }
 
@@ -180,7 +185,7 @@ impl Captures {
             for (time_us, packet) in frames {
                 let (at, uncounted) = if packet[0] >> 4 == 4 { (2, 0) } else { (4, 40) };
                 let len = uncounted + usize::from(u16::from_be_bytes([packet[at], packet[at + 1]]));
-                file.extend(pcap_record(START_US + time_us, &ethernet(packet), 14 + len));
+                file.extend(pcap_record(START_US + *time_us, &ethernet(packet), 14 + len));
             }
             std::fs::write(dir.path().join(format!("{name}.pcap")), file).unwrap();
             files += &format!(" {}/{name}.pcap", dir.path().display());

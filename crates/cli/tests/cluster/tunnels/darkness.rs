@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use crosstap_timing::{MILLISECOND, Micros, SECOND};
+
 use super::build::*;
 
 const SETTING: Setting = Setting::PLAIN;
@@ -14,9 +16,10 @@ const PLAIN_GRE: Wrap = |setting, packet| gre(setting.carrier(), &[0, 0, 0x65, 0
 
 /// What a busy link carries in these seconds. Its last connection ends after 12 s.
 fn link(setting: Setting, seconds: &[Range<u64>]) -> Vec<Frame> {
-    let packets = Vec::from_iter((0..220).flat_map(|at| setting.download(at, u64::from(at) * 50_000, 20)));
+    let packets =
+        Vec::from_iter((0..220).flat_map(|at| setting.download(at, u64::from(at) * 50 * MILLISECOND, 20)));
     let mut frames = setting.taps(&packets).remove(0);
-    frames.retain(|(time_us, _)| seconds.iter().any(|span| span.contains(&(time_us / SECOND))));
+    frames.retain(|&(time_us, _)| seconds.iter().any(|span| span.contains(&(time_us / SECOND))));
     frames
 }
 
@@ -24,8 +27,10 @@ fn mirrored(setting: Setting, wrap: Wrap, seconds: &[Range<u64>]) -> Vec<Frame> 
     wrapped(&link(setting, seconds), |packet| wrap(setting, packet))
 }
 
-fn repeated(packet: Vec<u8>, span_us: Range<u64>, every_us: usize) -> Vec<Frame> {
-    span_us.step_by(every_us).map(|time_us| (time_us, packet.clone())).collect()
+fn repeated(packet: Vec<u8>, span_us: Range<Micros>, every_us: Micros) -> Vec<Frame> {
+    (0..(span_us.end - span_us.start).div_ceil(every_us))
+        .map(|at| (span_us.start + at * every_us, packet.clone()))
+        .collect()
 }
 
 /// The host is the tunnel's end if its number is 2.
@@ -44,10 +49,10 @@ fn has_gap(parts: &[&[Frame]]) -> bool {
 fn a_hosts_tcp_from_any_address_and_beside_any_tunnel_does_not_end_its_mirrors_gap() {
     for setting in Setting::all().filter(|setting| setting.layout == Layout::OneTap) {
         for (at, wrap) in [ERSPAN, VXLAN, PLAIN_GRE].into_iter().enumerate() {
-            for (host, every_us) in [(2, 500_000), (7, 500_000), (7, 2000)] {
-                let own = repeated(ssh(setting, host), 0..20 * SECOND, every_us);
+            for (host, every_us) in [(2, SECOND / 2), (7, SECOND / 2), (7, 2 * MILLISECOND)] {
+                let own = repeated(ssh(setting, host), Micros::ZERO..20 * SECOND, every_us);
                 let is_dark = |seconds: &[Range<u64>]| has_gap(&[&mirrored(setting, wrap, seconds), &own]);
-                let case = format!("{setting:?}, tunnel {at}, host {host} every {every_us} us");
+                let case = format!("{setting:?}, tunnel {at}, host {host} every {every_us:?}");
                 assert!(is_dark(&[0..4, 9..20]), "the host's own TCP passes for the mirror: {case}");
                 assert!(is_dark(&[0..4, 6..20]), "it hides a short darkness: {case}");
                 assert!(is_dark(&[0..2, 2..4]), "it hides a lasting one: {case}");
@@ -61,14 +66,14 @@ fn a_hosts_tcp_from_any_address_and_beside_any_tunnel_does_not_end_its_mirrors_g
 fn a_hosts_tcp_does_not_end_the_gap_of_a_mirror_that_is_steady_only_by_its_udp() {
     // Its TCP pauses for half of every second.
     let mut frames = link(SETTING, &[0..6, 10..20]);
-    frames.retain(|(time_us, _)| time_us % SECOND > SECOND / 2);
+    frames.retain(|&(time_us, _)| time_us % SECOND > SECOND / 2);
     let dns = udp(SETTING.ends([10, 53]), [40_000, 53], &[0; 30]);
     frames.extend(
-        [0..6 * SECOND, 10 * SECOND..12 * SECOND]
+        [Micros::ZERO..6 * SECOND, 10 * SECOND..12 * SECOND]
             .into_iter()
-            .flat_map(|span| repeated(dns.clone(), span, 20_000)),
+            .flat_map(|span| repeated(dns.clone(), span, 20 * MILLISECOND)),
     );
-    let own = repeated(ssh(SETTING, 2), 0..12 * SECOND, 500_000);
+    let own = repeated(ssh(SETTING, 2), Micros::ZERO..12 * SECOND, 500 * MILLISECOND);
     for wrap in [ERSPAN, VXLAN] {
         assert!(has_gap(&[&wrapped(&frames, |packet| wrap(SETTING, packet)), &own]));
     }
@@ -76,17 +81,14 @@ fn a_hosts_tcp_does_not_end_the_gap_of_a_mirror_that_is_steady_only_by_its_udp()
 
 #[test]
 fn a_hosts_steady_tcp_does_not_make_a_mirrors_bursts_steady() {
-    let own = repeated(ssh(SETTING, 2), 0..15 * SECOND, 100_000);
+    let own = repeated(ssh(SETTING, 2), Micros::ZERO..15 * SECOND, 100 * MILLISECOND);
     assert!(!has_gap(&[&mirrored(SETTING, ERSPAN, &[4..5, 9..10]), &own]));
 }
 
 #[test]
 fn what_a_host_says_beside_the_tunnel_that_brings_its_mirror_does_not_end_the_mirrors_gap() {
     let is_dark = |wrap: Wrap, other: Vec<u8>| {
-        has_gap(&[
-            &mirrored(SETTING, wrap, &[0..4, 9..11]),
-            &repeated(other, 5 * SECOND..9 * SECOND, 1_000_000),
-        ])
+        has_gap(&[&mirrored(SETTING, wrap, &[0..4, 9..11]), &repeated(other, 5 * SECOND..9 * SECOND, SECOND)])
     };
     let bfd = udp(SETTING.carrier(), [9999, 3784], &[0; 24]);
     for wrap in [VXLAN, ERSPAN] {

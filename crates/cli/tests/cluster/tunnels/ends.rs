@@ -5,11 +5,11 @@ use std::io::Write;
 use std::net::Ipv6Addr;
 use std::time::Duration;
 
-use crosstap_agent::wall_us;
+use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use serde_json::{Value, json};
 
 use super::build::*;
-use crate::harness::{LIMIT, Rig, assert_same_records, crosstap, fail_with, succeed};
+use crate::harness::{LIMIT, Rig, assert_same_records, capture_now, crosstap, fail_with, succeed};
 use crate::live_pipe::LivePipe;
 use crate::monitoring::{await_reply, values};
 
@@ -49,7 +49,7 @@ fn with_home_address(port: u16) -> Vec<u8> {
 }
 
 fn capture(packets: &[Vec<u8>]) -> Captures {
-    Captures::of(&[(0..).zip(packets.iter().cloned()).collect()])
+    Captures::of(&[(0..).map(Micros::from_micros).zip(packets.iter().cloned()).collect()])
 }
 
 /// Only the first two are what they seem.
@@ -102,7 +102,7 @@ fn by_default_a_stranger_forges_no_record() {
 /// and plain ones all the while.
 fn with_tunnelled_answers(setting: Setting, is_hidden: bool) -> Captures {
     let plain = (0..50).flat_map(|at| setting.download(1000 + at, u64::from(at) * 5 * SECOND, 3));
-    let answered = [setting.download(1, 0, 2), setting.download(2, 100 * SECOND, 2)].concat();
+    let answered = [setting.download(1, Micros::ZERO, 2), setting.download(2, 100 * SECOND, 2)].concat();
     let one_way = setting.download(3, 200 * SECOND, 2).into_iter().filter(|(is_clients, _)| *is_clients);
     let mut taps = setting.taps(&Vec::from_iter(plain.chain(one_way)));
     let [up, down] =
@@ -139,7 +139,7 @@ fn one_way_records_are_marked_while_tunnelled_tcp_is_skipped_and_the_offered_opt
 #[test]
 fn an_attempt_that_shows_only_its_answer_is_marked_and_one_without_an_answer_is_not() {
     for setting in Setting::all() {
-        let mut packets = setting.download(9, 0, 600);
+        let mut packets = setting.download(9, Micros::ZERO, 600);
         let [answered, unanswered] = [1, 2].map(|port| setting.download(port, SECOND, 0));
         packets.extend([answered[1].clone(), unanswered[0].clone()]);
         let mut taps = setting.taps(&packets);
@@ -172,7 +172,7 @@ fn a_cluster_marks_the_same_records_and_its_reports_use_them() {
 #[test]
 fn a_tap_with_a_tenth_of_such_frames_is_refused_and_the_offered_option_reads_every_tap() {
     for setting in Setting::all() {
-        let download = |port: u16| setting.download(port, u64::from(port) * 100_000, 3);
+        let download = |port: u16| setting.download(port, u64::from(port) * 100 * MILLISECOND, 3);
         let [mut plain, late] =
             [0..8, 8..10].map(|ports| setting.taps(&Vec::from_iter(ports.flat_map(download))));
         let mirror = setting.taps(&download(10)).remove(0);
@@ -197,7 +197,7 @@ fn a_tap_with_a_tenth_of_such_frames_is_refused_and_the_offered_option_reads_eve
 #[test]
 fn a_mirror_of_both_sides_of_a_tunnels_end_is_read_outside_the_tunnel() {
     for setting in Setting::all() {
-        let taps = setting.taps(&setting.download(1, 0, 3));
+        let taps = setting.taps(&setting.download(1, Micros::ZERO, 3));
         let doubled = |tap: &Vec<Frame>| {
             sorted([tap.clone(), wrapped(tap, |packet| vxlan(setting.carrier(), 4789, packet))].concat())
         };
@@ -218,7 +218,7 @@ fn a_tunnel_that_begins_late_in_a_long_capture_is_noticed() {
 #[test]
 fn a_strangers_cut_datagrams_make_no_gap() {
     for setting in Setting::all() {
-        let mut taps = setting.taps(&setting.download(1, 0, 300));
+        let mut taps = setting.taps(&setting.download(1, Micros::ZERO, 300));
         let expected = Captures::of(&taps).records("");
         let (inner, stranger) = (taps[0][0].1.clone(), setting.stranger());
         let datagrams = [
@@ -230,7 +230,7 @@ fn a_strangers_cut_datagrams_make_no_gap() {
         let cuts = datagrams
             .iter()
             .flat_map(|whole| (header_len..whole.len()).step_by(3).map(|len| whole[..len].to_vec()));
-        taps[0] = sorted((0..).step_by(50_000).zip(cuts).chain(taps[0].clone()));
+        taps[0] = sorted((0..).step_by(50).map(Micros::from_millis).zip(cuts).chain(taps[0].clone()));
         assert_eq!(Captures::of(&taps).records(""), expected, "{setting:?}");
         let mirror = |tap: &Vec<Frame>| wrapped(tap, |packet| ip(setting.carrier(), 4, packet));
         assert_eq!(
@@ -245,7 +245,8 @@ fn a_strangers_cut_datagrams_make_no_gap() {
 fn a_live_tap_full_of_unnamed_tunnels_runs_fails_the_data_check_and_names_their_ends() {
     let mut rig = Rig::start(1, &["a"], Duration::from_secs(4));
     let (mut tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
-    let mut send = |packet: Vec<u8>| pipe.write_all(&pcap_record(wall_us(), &packet, packet.len())).unwrap();
+    let mut send =
+        |packet: Vec<u8>| pipe.write_all(&pcap_record(capture_now(), &packet, packet.len())).unwrap();
     let noticed = rig.cluster.wait_for("notice the tunnels", LIMIT, |status| {
         (0..50).for_each(|port| send(gtp_u(CARRIER, &packet(port))));
         status.harms().iter().any(|harm| harm.contains("tunnels"))

@@ -3,11 +3,11 @@
 use std::io::Write;
 use std::time::Duration;
 
-use crosstap_agent::wall_us;
+use crosstap_timing::{MICROSECOND, MILLISECOND, Micros, SECOND};
 use serde_json::Value;
 
 use super::build::*;
-use crate::harness::{LIMIT, Rig, assert_same_records, crosstap, succeed};
+use crate::harness::{LIMIT, Rig, assert_same_records, capture_now, crosstap, succeed};
 use crate::live_pipe::LivePipe;
 
 /// A switch's clock: its granularity field, and its reading at a time.
@@ -35,31 +35,31 @@ const TYPE_II: Session = Session { id: 1, number: Some(|at| (at as u32).wrapping
 
 impl Session {
     /// The frames as they arrive, each after the delay for its place.
-    fn carry(self, ends: Ends, frames: &[Frame], delay_us: impl Fn(usize) -> Option<u64>) -> Vec<Frame> {
+    fn carry(self, ends: Ends, frames: &[Frame], delay_us: impl Fn(usize) -> Option<Micros>) -> Vec<Frame> {
         sorted(frames.iter().enumerate().filter_map(|(at, (time_us, packet))| {
             let kind = if self.clock.is_some() { 0x22eb } else { 0x88be };
             let mut words = vec![u32::from(self.number.is_some()) << 28 | kind];
             words.extend(self.number.map(|number| number(at)));
             words.extend(match self.clock {
                 Some((unit, read)) => {
-                    vec![2 << 28 | u32::from(self.id), read(*time_us), u32::from(unit) << 1]
+                    vec![2 << 28 | u32::from(self.id), read(time_us.as_micros()), u32::from(unit) << 1]
                 }
                 None => vec![1 << 28 | u32::from(self.id), 0],
             });
             let header = Vec::from_iter(words.into_iter().flat_map(u32::to_be_bytes));
-            Some((time_us + delay_us(at)?, gre(ends, &header, packet)))
+            Some((*time_us + delay_us(at)?, gre(ends, &header, packet)))
         }))
     }
 }
 
 /// Every fifth frame is overtaken if another follows it closely.
-fn overtaken(at: usize) -> Option<u64> {
-    Some(if at % 5 == 1 && at > 4 { 500 } else { 0 })
+fn overtaken(at: usize) -> Option<Micros> {
+    Some(if at % 5 == 1 && at > 4 { 500 * MICROSECOND } else { Micros::ZERO })
 }
 
 /// The first frame waits in a queue, and later ones are overtaken.
-fn queued(at: usize) -> Option<u64> {
-    if at == 0 { Some(8000) } else { overtaken(at) }
+fn queued(at: usize) -> Option<Micros> {
+    if at == 0 { Some(8 * MILLISECOND) } else { overtaken(at) }
 }
 
 fn untimed(mut records: Vec<Value>) -> Vec<Value> {
@@ -72,7 +72,7 @@ fn untimed(mut records: Vec<Value>) -> Vec<Value> {
 
 /// The records of a download as it was, and as `carry` brings each tap's frames.
 fn both(setting: Setting, flights: u32, carry: impl Fn(Ends, &[Frame]) -> Vec<Frame>) -> [Vec<Value>; 2] {
-    let taps = setting.taps(&setting.download(1, 0, flights));
+    let taps = setting.taps(&setting.download(1, Micros::ZERO, flights));
     let carried = Vec::from_iter(taps.iter().map(|frames| carry(setting.carrier(), frames)));
     let records = [taps, carried].map(|taps| Captures::of(&taps).records(""));
     assert!(matches!(&records[0][..], [record] if record["partial"] == false));
@@ -90,7 +90,7 @@ fn frames_are_put_back_in_the_order_of_their_numbers() {
 
 #[test]
 fn a_frame_that_was_overtaken_times_no_round_trip() {
-    let late_syn = |at| Some(if at == 0 { 30_000 } else { 0 });
+    let late_syn = |at| Some(if at == 0 { 30 * MILLISECOND } else { Micros::ZERO });
     let [true_ones, found] = both(Setting::PLAIN, 3, |ends, frames| TYPE_II.carry(ends, frames, late_syn));
     assert_eq!(found[0]["handshake_rtt_us"], Value::Null);
     assert_eq!(untimed(found), untimed(true_ones));
@@ -110,12 +110,12 @@ fn the_switchs_timestamps_take_the_delay_off() {
 
 #[test]
 fn a_queue_that_stands_for_seconds_and_a_clock_that_drifts_or_is_set_barely_move_a_round_trip() {
-    let standing = |at| Some(if (100..500).contains(&at) { 5000 } else { 0 });
+    let standing = |at| Some(if (100..500).contains(&at) { 5 * MILLISECOND } else { Micros::ZERO });
     let clocks: [fn(u64) -> u32; 4] = [
         |us| (us * 10) as u32,
         |us| (us * 10 + us / 1000) as u32,
         |us| (us * 10 - us / 1000) as u32,
-        |us| (us * 10 + if us < 8 * SECOND { 70 * SECOND } else { 0 }) as u32,
+        |us| (us * 10 + if us < 8_000_000 { 70_000_000 } else { 0 }) as u32,
     ];
     for (at, read) in clocks.into_iter().enumerate() {
         let session = Session { clock: Some((1, read)), ..TYPE_II };
@@ -136,7 +136,7 @@ fn numbers_and_timestamps_that_tell_nothing_are_ignored() {
     for (at, clock) in clocks.into_iter().enumerate() {
         let session = Session { id: 1, number: Some(|_| 0), clock: Some(clock) };
         let [true_ones, found] =
-            both(Setting::PLAIN, 30, |ends, frames| session.carry(ends, frames, |_| Some(0)));
+            both(Setting::PLAIN, 30, |ends, frames| session.carry(ends, frames, |_| Some(Micros::ZERO)));
         assert_eq!(found, true_ones, "clock {at}");
     }
 }
@@ -144,7 +144,7 @@ fn numbers_and_timestamps_that_tell_nothing_are_ignored() {
 #[test]
 fn each_session_has_its_own_numbers_and_clock() {
     for setting in Setting::all().filter(|setting| setting.layout == Layout::Split) {
-        let packets = setting.download(1, 0, 30);
+        let packets = setting.download(1, Micros::ZERO, 30);
         let expected =
             Captures::of(&Setting { layout: Layout::OneTap, ..setting }.taps(&packets)).records("");
         let [up, down] = &setting.taps(&packets)[..] else { unreachable!() };
@@ -161,11 +161,12 @@ fn a_number_that_never_comes_or_comes_far_too_late_is_a_gap_and_so_is_a_new_coun
     for setting in Setting::all() {
         let [lost, late] = [None, Some(SECOND)].map(|delay_us| {
             both(setting, 60, |ends, frames| {
-                TYPE_II.carry(ends, frames, |at| if at == 9 { delay_us } else { Some(0) })
+                TYPE_II.carry(ends, frames, |at| if at == 9 { delay_us } else { Some(Micros::ZERO) })
             })
         });
         let restarting = Session { number: Some(|at| at as u32 % 50), ..TYPE_II };
-        let restarted = both(setting, 60, |ends, frames| restarting.carry(ends, frames, |_| Some(0)));
+        let restarted =
+            both(setting, 60, |ends, frames| restarting.carry(ends, frames, |_| Some(Micros::ZERO)));
         for [_, found] in [lost, late, restarted] {
             assert!(
                 matches!(&found[..], [record] if record["partial_scope"] == "own_taps"),
@@ -179,9 +180,10 @@ fn a_number_that_never_comes_or_comes_far_too_late_is_a_gap_and_so_is_a_new_coun
 fn frames_without_tcp_and_frames_that_come_twice_leave_no_gap() {
     let setting = Setting::PLAIN;
     let [true_ones, found] = both(setting, 30, |ends, frames| {
-        let dns = (0..100).map(|at| (at * 10_000, udp(setting.ends([10, 53]), [40_000, 53], &[0; 30])));
+        let dns =
+            (0..100).map(|at| (at * 10 * MILLISECOND, udp(setting.ends([10, 53]), [40_000, 53], &[0; 30])));
         let frames = sorted(frames.iter().cloned().chain(dns));
-        let copies = TYPE_II.carry(ends, &frames, |at| (at % 20 == 9).then_some(300));
+        let copies = TYPE_II.carry(ends, &frames, |at| (at % 20 == 9).then_some(300 * MICROSECOND));
         sorted([TYPE_II.carry(ends, &frames, overtaken), copies].concat())
     });
     for column in ["partial", "s2c_bytes", "s2c_reordered", "s2c_retransmissions"] {
@@ -192,7 +194,9 @@ fn frames_without_tcp_and_frames_that_come_twice_leave_no_gap() {
 #[test]
 fn a_mirror_too_fast_to_be_held_for_long_is_still_put_in_order() {
     let setting = Setting::PLAIN;
-    let packets = Vec::from_iter((0..3000).flat_map(|port| setting.download(port, 100 * u64::from(port), 3)));
+    let packets = Vec::from_iter(
+        (0..3000).flat_map(|port| setting.download(port, u64::from(port) * 100 * MICROSECOND, 3)),
+    );
     let carried = Session { clock: Some(CLOCKS[1]), ..TYPE_II }.carry(
         setting.carrier(),
         &setting.taps(&packets)[0],
@@ -205,7 +209,7 @@ fn a_mirror_too_fast_to_be_held_for_long_is_still_put_in_order() {
 fn a_cluster_makes_the_same_of_a_mirror_in_files_and_from_a_live_tap() {
     let (setting, session) =
         (Setting { layout: Layout::Split, ..Setting::PLAIN }, Session { clock: Some(CLOCKS[0]), ..TYPE_II });
-    let packets = setting.download(1, 0, 30);
+    let packets = setting.download(1, Micros::ZERO, 30);
     let carry = |frames: &Vec<Frame>| session.carry(setting.carrier(), frames, queued);
     let captures = Captures::of(&Vec::from_iter(setting.taps(&packets).iter().map(carry)));
     let mut rig = Rig::start(1, &["a", "b"], Duration::from_secs(18));
@@ -219,11 +223,11 @@ fn a_cluster_makes_the_same_of_a_mirror_in_files_and_from_a_live_tap() {
     let (_tap, mut pipe) =
         LivePipe::start(&mut rig.command("tap --name a --read - --live --tunnel-ends 192.0.2.0/30"));
     rig.cluster.wait_for("hear the tap", LIMIT, |status| status.taps[0].watermark_us.is_some()).unwrap();
-    let frames = carry(&Setting::PLAIN.taps(&setting.download(1, 0, 2))[0]);
+    let frames = carry(&Setting::PLAIN.taps(&setting.download(1, Micros::ZERO, 2))[0]);
     // The frames go in one write, and lie just ahead, so that a busy machine cannot make them late.
-    let start_us = wall_us();
+    let start_us = capture_now();
     let records =
-        frames.iter().flat_map(|(time_us, packet)| pcap_record(start_us + time_us, packet, packet.len()));
+        frames.iter().flat_map(|(time_us, packet)| pcap_record(start_us + *time_us, packet, packet.len()));
     pipe.write_all(&Vec::from_iter(records)).unwrap();
     let records = rig.wait_for_export(frames.len() as u64);
     assert_eq!((records.len(), records[0].s2c.reordered, records[0].s2c.bytes), (1, Some(0), 1000));

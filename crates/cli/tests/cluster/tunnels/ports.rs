@@ -1,5 +1,7 @@
 //! Tunnels on the ports that an operator has configured, and mirrors with a vendor's header.
 
+use crosstap_timing::Micros;
+
 use super::build::*;
 use crate::harness::{crosstap, fail_with, succeed};
 
@@ -26,7 +28,7 @@ fn a_tunnel_on_a_configured_port_gives_the_records_of_its_packets() {
         |ends, packet| gre(ends, &[&[0, 0, 0x89, 0x49][..], &[0; 22]].concat(), packet),
     ];
     for setting in Setting::all() {
-        let taps = setting.taps(&setting.download(1, 0, 3));
+        let taps = setting.taps(&setting.download(1, Micros::ZERO, 3));
         let expected = Captures::of(&taps).records("");
         assert_eq!(expected.len(), 1);
         for (at, wrap) in wraps.iter().enumerate() {
@@ -40,7 +42,7 @@ fn a_tunnel_on_a_configured_port_gives_the_records_of_its_packets() {
 #[test]
 fn an_unnamed_port_or_a_mistyped_option_is_explained_and_every_command_takes_the_options() {
     let setting = Setting::PLAIN;
-    let frames = &setting.taps(&setting.download(1, 0, 3))[0];
+    let frames = &setting.taps(&setting.download(1, Micros::ZERO, 3))[0];
     let captures = Captures::of(&[wrapped(frames, |packet| vxlan(setting.carrier(), 10800, packet))]);
     fail_with(&mut captures.command(""), "--tunnel-port KIND=10800");
     fail_with(&mut captures.command("--tunnel-port vlan=10800"), "juniper-mirror");

@@ -1,6 +1,6 @@
 //! What the live taps' heartbeats say of the backlog.
 
-use crosstap_timing::{LONG_WAIT_US, SteadyTime};
+use crosstap_timing::{CaptureTime, LONG_WAIT_US, Micros, SteadyTime};
 
 use crate::lateness::LagTracker;
 use crate::state::ClusterState;
@@ -9,10 +9,10 @@ use crate::state::ClusterState;
 #[derive(Clone, Copy)]
 pub(crate) struct Feeds {
     /// How far all of them have captured.
-    pub(super) captured_us: u64,
+    pub(super) captured_us: CaptureTime,
     pub(super) fullest_percent: u8,
     /// How far the last watermark trails the median one.
-    pub(super) straggles_us: u64,
+    pub(super) straggles_us: Micros,
 }
 
 impl Feeds {

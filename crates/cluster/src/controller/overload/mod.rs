@@ -10,7 +10,7 @@ mod pace;
 mod tests;
 
 use crosstap_protocol::messages::Report;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 pub(crate) use feeds::Feeds;
 use pace::{Advance, Pace};
 
@@ -19,12 +19,12 @@ use crate::state::ClusterState;
 
 /// Overload is lasting once ground is lost in each of so many parts of this time. The SYN burst that the cluster is
 /// built for loads it for 60 s and an idle timeout.
-const LASTING_US: u64 = 120 * SECOND;
+const LASTING_US: Micros = Micros::from_secs(120);
 const LASTING_PARTS: u64 = 6;
 /// A buffer is going to overflow if it is this full, and the rest will be gone within this time. To wait longer would
 /// leave the remaining shards a backlog that takes them over twice as long to work off as it took to grow.
 const THREATENED_PERCENT: u8 = 50;
-const THREATENED_WITHIN_US: u64 = 240 * SECOND;
+const THREATENED_WITHIN_US: Micros = Micros::from_secs(240);
 /// A buffer that drops slices is at least this full, also just after an acknowledgement.
 const OVERFLOWING_PERCENT: u8 = 90;
 /// The remaining shards get this part of what the nodes can carry. The rest is for catching up.
@@ -35,33 +35,33 @@ const MAJORITY: f64 = 0.51;
 /// With a lower speed than this, they would be late for an hour.
 const CATCHING_UP_SPEED: f64 = 1.03;
 /// Nothing is paused while commits have been catching up over this time.
-const LATELY_US: u64 = 8 * SECOND;
+const LATELY_US: Micros = Micros::from_secs(8);
 /// One shard in this many always runs.
 const LEAST_ONE_IN: u16 = 16;
 
 /// With no more backlog than this at a commit, records are on time and there is room for a failover.
-const PUNCTUAL_US: u64 = 4 * SECOND;
+const PUNCTUAL_US: Micros = Micros::from_secs(4);
 /// With more than this they are late, or nearly so.
-const LATE_US: u64 = 8 * SECOND;
+const LATE_US: Micros = Micros::from_secs(8);
 /// Shards return once commits have been punctual for this long, and have slipped by less than that.
-const CALM_US: u64 = 30 * SECOND;
-const CALM_SLIP_US: u64 = SECOND / 2;
+const CALM_US: Micros = Micros::from_secs(30);
+const CALM_SLIP_US: Micros = Micros::from_millis(500);
 /// A return adds one shard for so many that run. Three careful returns use up the room for catching up. If they hold,
 /// the load has fallen, and further ones are bold.
 const CAREFUL_ONE_FOR: u16 = 8;
 const CAREFUL_RETURNS: u32 = 3;
 const BOLD_ONE_FOR: u16 = 4;
 /// A return has failed if commits slip by this much soon after it, and are still slipping in both halves of this time.
-const FAILED_SLIP_US: u64 = 3 * SECOND / 2;
-const FAILING_US: u64 = 12 * SECOND;
+const FAILED_SLIP_US: Micros = Micros::from_millis(1500);
+const FAILING_US: Micros = Micros::from_secs(12);
 /// A shorter slip may come of one large batch.
-const SLIPPED_FOR_US: u64 = 4 * SECOND;
+const SLIPPED_FOR_US: Micros = Micros::from_secs(4);
 
 #[derive(Default)]
 pub struct Overload {
     /// As of the last review.
     paused: u16,
-    position_us: u64,
+    position_us: CaptureTime,
     epochs: u64,
     /// Since the last change of `paused`, and the last time that something other than load held the shards up.
     pace: Pace,
@@ -93,7 +93,7 @@ impl Overload {
         let [trailing_us, mean_us] = positions_us(cluster);
         let position_us = trailing_us.max(self.position_us);
         let has_moved = std::mem::replace(&mut self.position_us, position_us) < position_us;
-        let backlog_us = feeds.map_or(0, |feeds| feeds.captured_us.saturating_sub(position_us));
+        let backlog_us = feeds.map_or(Micros::ZERO, |feeds| feeds.captured_us.saturating_since(position_us));
         let waits_for_one = |feeds: &Feeds| feeds.straggles_us > PUNCTUAL_US.max(backlog_us / 2);
         let awaits_sink = reports.iter().any(|report| report.awaits_sink);
         let Some(feeds) = feeds.filter(|feeds| !awaits_sink && !waits_for_one(feeds)) else {
@@ -142,7 +142,7 @@ impl Overload {
         (is_on_trial && best < 1.0 && self.pace.slip_us(SLIPPED_FOR_US) >= FAILED_SLIP_US).then_some(best)
     }
 
-    fn speed_under_overload(&self, feeds: Feeds, backlog_us: u64) -> Option<f64> {
+    fn speed_under_overload(&self, feeds: Feeds, backlog_us: Micros) -> Option<f64> {
         let speeds = self.pace.speeds(LASTING_US, LASTING_PARTS, Advance::gain_of_cluster_us)?;
         // The median, since a failover may have slowed one part further.
         let (usual, best) = (speeds[speeds.len() / 2], speeds[speeds.len() - 1]);
@@ -186,17 +186,21 @@ impl Overload {
 
 /// Where the slowest node's shards are, and the mean position. Both leave out the last few shards. Those may be stuck, or
 /// too busy for any thread, and would gain nothing by a pause.
-fn positions_us(cluster: &ClusterState) -> [u64; 2] {
+fn positions_us(cluster: &ClusterState) -> [CaptureTime; 2] {
     let running = &cluster.shards[..cluster.unpaused_shards().into()];
     let mut positions_us = Vec::from_iter(running.iter().map(|shard| shard.position_us));
     let half_a_node = positions_us.len() / (2 * cluster.nodes().count().max(1));
     let (_, &mut trailing_us, ahead_us) = positions_us.select_nth_unstable(half_a_node);
     let count = ahead_us.len() as u64 + 1;
-    [trailing_us, trailing_us + ahead_us.iter().map(|us| (us - trailing_us) / count).sum::<u64>()]
+    [
+        trailing_us,
+        trailing_us + ahead_us.iter().map(|&position| (position - trailing_us) / count).sum::<Micros>(),
+    ]
 }
 
 /// Whether a buffer that `backlog_us` fills so far is going to overflow, if the shards go on at `speed`.
-fn is_going_to_overflow(full_percent: u8, backlog_us: u64, speed: f64) -> bool {
-    let later_us = backlog_us as f64 + (1.0 - speed) * THREATENED_WITHIN_US as f64;
-    full_percent >= THREATENED_PERCENT && f64::from(full_percent) * later_us >= 100.0 * backlog_us as f64
+fn is_going_to_overflow(full_percent: u8, backlog_us: Micros, speed: f64) -> bool {
+    let later_us = backlog_us.as_micros() as f64 + (1.0 - speed) * THREATENED_WITHIN_US.as_micros() as f64;
+    full_percent >= THREATENED_PERCENT
+        && f64::from(full_percent) * later_us >= 100.0 * backlog_us.as_micros() as f64
 }

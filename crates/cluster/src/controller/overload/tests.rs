@@ -25,7 +25,7 @@ struct Worst {
 
 impl Model {
     fn new() -> Model {
-        let cluster = ClusterState::sample(&[0; SHARDS as usize]);
+        let cluster = ClusterState::sample(&[CaptureTime::ZERO; SHARDS as usize]);
         Model {
             cluster,
             overload: Overload::default(),
@@ -41,14 +41,19 @@ impl Model {
         for second in seconds {
             let speed = f64::from(SHARDS) / f64::from(self.cluster.unpaused_shards()) / load;
             self.position_s = (self.position_s + speed).min(second as f64);
-            let (position_us, backlog_s) = ((self.position_s * 1e6) as u64, second as f64 - self.position_s);
+            let position_us = CaptureTime::from_micros((self.position_s * 1e6) as u64);
+            let backlog_s = second as f64 - self.position_s;
             self.cluster.shards.iter_mut().for_each(|shard| Arc::make_mut(shard).position_us = position_us);
             let feeds = Feeds {
-                captured_us: second * SECOND,
+                captured_us: CaptureTime::from_secs(second),
                 fullest_percent: (backlog_s / 1.2).min(100.0) as u8,
-                straggles_us: if self.straggles { second * SECOND - position_us } else { 0 },
+                straggles_us: if self.straggles {
+                    CaptureTime::from_secs(second) - position_us
+                } else {
+                    Micros::ZERO
+                },
             };
-            let now = SteadyTime::from_micros(second * SECOND);
+            let now = SteadyTime::from_secs(second);
             let shards = self.overload.review(&self.cluster, Some(feeds), &[&self.report], now);
             self.cluster
                 .apply(&Command::Pause { changed_version: self.cluster.pause.changed_version, shards });

@@ -4,7 +4,7 @@ use crosstap_export::PrefixGroups;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{FeedEnd, Hello, NodeAddress};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
-use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, SECOND, SteadyTime, TICK_US};
+use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT_US, SECOND, SteadyTime, TICK_US};
 
 use crate::node::{Input, LinkId, Node, Output};
 use crate::settings::Tuning;
@@ -21,9 +21,9 @@ struct Case {
 }
 
 fn start_node(now: SteadyTime) -> Node {
-    let mut cluster = ClusterState::sample(&[SECOND]);
+    let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1)]);
     cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
-    let end = FeedEnd { until_us: 99 * SECOND, broken: false, missing_from_us: None };
+    let end = FeedEnd { until_us: CaptureTime::from_secs(99), broken: false, missing_from_us: None };
     cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
     let tuning = Tuning {
         max_lag_us: 24 * SECOND,

@@ -7,20 +7,20 @@
 use std::collections::BTreeMap;
 
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{COPY_NOTICE_US, DEFAULT_COMMIT_INTERVAL_US, HEARTBEAT_US, SECOND, SteadyTime};
+use crosstap_timing::{COPY_NOTICE_US, DEFAULT_COMMIT_INTERVAL_US, HEARTBEAT_US, Micros, SteadyTime};
 
 /// Copies are queueing up if they keep arriving for longer than the time between two commits.
-const QUEUEING_US: u64 = DEFAULT_COMMIT_INTERVAL_US;
+const QUEUEING_US: Micros = DEFAULT_COMMIT_INTERVAL_US;
 /// A longer time between two notices is a break. One is left out where a copy ends and the next begins.
-const BREAK_US: u64 = 5 * COPY_NOTICE_US / 2;
+const BREAK_US: Micros = COPY_NOTICE_US.times(5).divided_by(2);
 /// The number of senders is halved this often while copies queue up, and doubled that often while they do not.
-const HALVING_US: u64 = SECOND / 2;
-const DOUBLING_US: u64 = 8 * SECOND;
+const HALVING_US: Micros = Micros::from_millis(500);
+const DOUBLING_US: Micros = Micros::from_secs(8);
 const MOST_HALVINGS: u32 = 3;
 /// A full link holds up more than one in this many of the peers that send copies. Fewer are slow for reasons of their own.
 const QUEUEING_ONE_IN: usize = 4;
 /// A peer counts as one that sends copies for this long after its last notice.
-const SENDING_US: u64 = 6 * SECOND;
+const SENDING_US: Micros = Micros::from_secs(6);
 
 #[derive(Default)]
 pub(super) struct CopiesFirst {
@@ -33,7 +33,7 @@ pub(super) struct CopiesFirst {
 
 impl CopiesFirst {
     /// The present copy has been arriving `for_us`. A starved one trickles in so slowly that most notices are left out.
-    pub fn handle_arriving(&mut self, from: NodeId, for_us: u64, now: SteadyTime) {
+    pub fn handle_arriving(&mut self, from: NodeId, for_us: Micros, now: SteadyTime) {
         let (first, last) = self.arriving.entry(from).or_insert((now, now));
         if now - std::mem::replace(last, now) > BREAK_US.max(for_us) {
             *first = now;
@@ -56,7 +56,7 @@ impl CopiesFirst {
     }
 
     /// For how long the link has been full since the last answer. It answers once for each of the taps' heartbeats.
-    pub fn poll_full_us(&mut self, now: SteadyTime) -> Option<u64> {
+    pub fn poll_full_us(&mut self, now: SteadyTime) -> Option<Micros> {
         let for_us = Some(now - self.polled_at).filter(|&us| us >= HEARTBEAT_US)?;
         self.polled_at = now;
         self.is_in_force().then_some(for_us)
@@ -75,13 +75,14 @@ impl CopiesFirst {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crosstap_timing::SECOND;
 
     /// Of 24 senders, how many are left after each of these seconds. `arriving` names the peer whose copy is on its way.
     fn senders<const N: usize>(seconds: [u64; N], arriving: impl Fn(u64) -> Option<u16>) -> [u64; N] {
         seconds.map(|until_s| {
             let mut copies = CopiesFirst::default();
-            for time_us in (0..=until_s * SECOND).step_by(COPY_NOTICE_US as usize) {
-                let now = SteadyTime::from_micros(time_us);
+            for time_us in (0..=until_s * SECOND / COPY_NOTICE_US).map(|notice| notice * COPY_NOTICE_US) {
+                let now = SteadyTime::ZERO + time_us;
                 arriving(time_us / SECOND)
                     .inspect(|&peer| copies.handle_arriving(NodeId(peer), COPY_NOTICE_US, now));
                 copies.tick(now);
@@ -99,7 +100,7 @@ mod tests {
     fn taps_give_way_to_a_copy_that_only_trickles() {
         let mut copies = CopiesFirst::default();
         (1..=3).for_each(|second| {
-            copies.handle_arriving(NodeId(1), second * SECOND, SteadyTime::from_micros(second * SECOND))
+            copies.handle_arriving(NodeId(1), second * SECOND, SteadyTime::from_secs(second))
         });
         assert!(copies.is_in_force());
     }

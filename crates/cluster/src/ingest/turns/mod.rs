@@ -16,7 +16,7 @@ use copies_first::CopiesFirst;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{Data, ToTap};
 use crosstap_protocol::turn::{Ask, Place, Turn};
-use crosstap_timing::{HEARTBEAT_US, ROUND_TRIP_US, SteadyTime};
+use crosstap_timing::{CaptureTime, HEARTBEAT_US, Micros, ROUND_TRIP_US, SteadyTime};
 use inflow::Inflow;
 pub(crate) use room::SpareMemory;
 use room::{Held, Room};
@@ -44,7 +44,7 @@ pub(super) struct Turns {
 pub(super) struct ClusterSize {
     taps: u64,
     nodes: u64,
-    step_us: u64,
+    step_us: Micros,
 }
 
 impl ClusterSize {
@@ -61,9 +61,9 @@ type Rank = u64;
 struct Link {
     rank: Rank,
     /// The least time in which a turn has been answered.
-    round_trip_us: u64,
+    round_trip_us: Micros,
     /// The last step that it has asked for, and that step's size.
-    step: Option<(u64, u64)>,
+    step: Option<(CaptureTime, u64)>,
     held: Held,
     /// When its last heartbeat came, unless slices may have held up the next.
     heartbeat_at: Option<SteadyTime>,
@@ -126,7 +126,7 @@ impl Turns {
                 state,
             },
         );
-        ToTap::Turn { turn, waited_us: 0 }
+        ToTap::Turn { turn, waited_us: Micros::ZERO }
     }
 
     pub fn close(&mut self, id: LinkId) {
@@ -195,7 +195,7 @@ impl Turns {
         self.inflow.end(id, turn.left_bytes(), link.round_trip_us, now);
     }
 
-    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: u64, now: SteadyTime) {
+    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: Micros, now: SteadyTime) {
         self.copies.handle_arriving(from, for_us, now);
     }
 
@@ -239,7 +239,7 @@ impl Turns {
     }
 
     /// For how long in all a tap has had to wait for room on the link.
-    pub fn link_busy_us(&self) -> u64 {
+    pub fn link_busy_us(&self) -> Micros {
         self.inflow.busy_us()
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_protocol::messages::MAX_FEED_FRAME_BYTES;
 use crosstap_protocol::turn::{Ask, Place};
+use crosstap_timing::Micros;
 
 use super::OutOfTurn;
 use crate::settings::Tuning;
@@ -37,7 +38,7 @@ pub(super) struct Room {
     spare: SpareMemory,
     /// The most that has been spare.
     most_spare_bytes: u64,
-    step_us: u64,
+    step_us: Micros,
     taps: u64,
     /// The size of a step: the sum of those that the taps last asked for.
     step_bytes: u64,
@@ -56,7 +57,7 @@ pub(super) struct Held {
 }
 
 impl Room {
-    pub fn new(tuning: &Tuning, taps: u64, step_us: u64) -> Room {
+    pub fn new(tuning: &Tuning, taps: u64, step_us: Micros) -> Room {
         let standing_bytes = tuning.queue_bytes() / STANDING_ONE_IN;
         let queue_bytes = tuning.queue_bytes() - standing_bytes;
         Room {

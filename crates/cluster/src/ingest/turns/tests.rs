@@ -34,12 +34,12 @@ struct Tap {
 }
 
 fn place(slices: u64) -> Place {
-    (slices / SHARDS * SECOND, ShardId((slices % SHARDS) as u16))
+    (CaptureTime::from_secs(slices / SHARDS), ShardId((slices % SHARDS) as u16))
 }
 
 fn data((step_start_us, shard): Place, slice: Bytes) -> Data {
     let part = Part { shard, covers_us: SECOND, gaps: Default::default(), slice, packets: 1 };
-    Data { step_start_us, settled_us: 0, parts: vec![part] }
+    Data { step_start_us, settled_us: CaptureTime::ZERO, parts: vec![part] }
 }
 
 impl Tap {
@@ -53,8 +53,7 @@ impl Rig {
     fn new(usable_mib: u64, slices_kib: &[u64], round_trip_ms: u64) -> Rig {
         let tuning = Tuning::with_usable_bytes(usable_mib * MIB);
         let size = ClusterSize { taps: slices_kib.len() as u64, nodes: 21, step_us: 2 * SECOND };
-        let (mut turns, now) =
-            (Turns::new(NodeId(0), &tuning, size), SteadyTime::from_micros(round_trip_ms * MILLISECOND));
+        let (mut turns, now) = (Turns::new(NodeId(0), &tuning, size), SteadyTime::from_millis(round_trip_ms));
         let taps =
             Vec::from_iter(slices_kib.iter().map(|kib| Tap { slice_bytes: kib << 10, ..Tap::default() }));
         for (link, tap) in (0..).zip(&taps) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crosstap_protocol::messages::Heartbeat;
 use crosstap_protocol::seals::{SEALS_KEPT, Seal, Seals};
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
 use crate::state::{ClusterState, Tap};
 
@@ -24,7 +24,7 @@ pub(super) enum Release {
 #[derive(Default)]
 pub(super) struct Holds {
     /// The capture time in which the cluster waits for the tap. `None` for a recording, which starts no deadline.
-    live_us: Option<Range<u64>>,
+    live_us: Option<Range<CaptureTime>>,
     seals: Seals,
     /// The same batches, dated by when the watermark passed them.
     passes: Seals,
@@ -33,13 +33,13 @@ pub(super) struct Holds {
     /// The incarnation of the last feed that told of a batch.
     incarnation: u32,
     /// The end of that feed's first batch.
-    pub began_us: u64,
+    pub began_us: CaptureTime,
     /// The last heartbeat's watermark, when it was heard, and how long it had been on its way.
-    last: Option<(u64, SteadyTime, u64)>,
+    last: Option<(CaptureTime, SteadyTime, Micros)>,
     /// Since when its link has been up.
     linked_at: Option<SteadyTime>,
     /// Time from before the present agent, which this node did not hear the earlier one seal.
-    untold_us: Range<u64>,
+    untold_us: Range<CaptureTime>,
     give_ups: VecDeque<GiveUp>,
     /// Set once the tap is finished or retired, to when that was if this node saw it.
     closed_at: Option<Option<SteadyTime>>,
@@ -47,7 +47,7 @@ pub(super) struct Holds {
 
 /// The capture time for which a tap was given up on without a break, and when that began if this node saw it.
 struct GiveUp {
-    span_us: Range<u64>,
+    span_us: Range<CaptureTime>,
     at: Option<SteadyTime>,
 }
 
@@ -57,7 +57,7 @@ impl Holds {
         cluster: &ClusterState,
         tap: &Tap,
         beat: &mut Heartbeat,
-        transit_us: u64,
+        transit_us: Micros,
         now: SteadyTime,
     ) {
         // An agent's first batch reaches back to time zero, but it has not held up what the shards have passed.
@@ -68,7 +68,8 @@ impl Holds {
             // Its predecessor's clock may have been ahead.
             self.seals.forget_after(self.began_us);
             self.passes.forget_after(self.began_us);
-            let passed_us = if tap.incarnation > 1 { cluster.highest_position_us() } else { 0 };
+            let passed_us =
+                if tap.incarnation > 1 { cluster.highest_position_us() } else { CaptureTime::ZERO };
             self.untold_us = self.seals.end_us()..passed_us.min(self.began_us);
         }
         let linked_us = now - *self.linked_at.get_or_insert(now);
@@ -77,8 +78,9 @@ impl Holds {
             self.seals.add(Seal { ends_us: ends_us.clone(), age_us }, now);
             // On a narrow link the watermark trails the batches. But it does not wait for a link that is down.
             if age_us <= linked_us {
-                age_us = age_us
-                    .min(self.unpassed_since_us(ends_us.end().saturating_sub(1), now).unwrap_or(age_us));
+                age_us = age_us.min(
+                    self.unpassed_since_us(ends_us.end().saturating_sub(MICROSECOND), now).unwrap_or(age_us),
+                );
             }
             self.passes.add(Seal { ends_us, age_us }, now);
         }
@@ -101,9 +103,9 @@ impl Holds {
         now: SteadyTime,
     ) {
         let (at, is_live) = (is_prompt.then_some(now), tap.feed.is_none_or(|feed| feed.live));
-        self.live_us = is_live.then(|| tap.from_us..tap.until_us.unwrap_or(u64::MAX));
+        self.live_us = is_live.then(|| tap.from_us..tap.until_us.unwrap_or(CaptureTime::MAX));
         self.closed_at = tap.until_us.and(self.closed_at.or(Some(at)));
-        let noted_us = self.give_ups.back().map_or(0, |last| last.span_us.end);
+        let noted_us = self.give_ups.back().map_or(CaptureTime::ZERO, |last| last.span_us.end);
         if tap.given_up_us <= noted_us {
             return;
         }
@@ -121,15 +123,18 @@ impl Holds {
     pub fn released_since_us(
         &self,
         release: Release,
-        seen_us: u64,
-        step_end_us: u64,
-        guess_us: u64,
+        seen_us: CaptureTime,
+        step_end_us: CaptureTime,
+        guess_us: Micros,
         now: SteadyTime,
-    ) -> Option<u64> {
+    ) -> Option<Micros> {
         let live_us = self.live_us.as_ref().filter(|live_us| live_us.start <= seen_us)?;
         // With its last batch it has passed all later time.
-        let last_us =
-            if self.has_ended { seen_us.min(self.seals.end_us().saturating_sub(1)) } else { seen_us };
+        let last_us = if self.has_ended {
+            seen_us.min(self.seals.end_us().saturating_sub(MICROSECOND))
+        } else {
+            seen_us
+        };
         let batches = match release {
             Release::Sealed => &self.seals,
             Release::Passed => &self.passes,
@@ -142,11 +147,11 @@ impl Holds {
         if live_us.end <= seen_us {
             return known_us.max(self.closed_at.flatten().map(|at| now - at));
         }
-        known_us.or_else(|| Some(guess_us.min(self.unpassed_since_us(seen_us, now).unwrap_or(u64::MAX))))
+        known_us.or_else(|| Some(guess_us.min(self.unpassed_since_us(seen_us, now).unwrap_or(Micros::MAX))))
     }
 
     /// How long ago the tap was last known not to have passed `seen_us`.
-    fn unpassed_since_us(&self, seen_us: u64, now: SteadyTime) -> Option<u64> {
+    fn unpassed_since_us(&self, seen_us: CaptureTime, now: SteadyTime) -> Option<Micros> {
         let last = self.last.filter(|&(watermark_us, ..)| watermark_us <= seen_us);
         last.map(|(_, heard_at, transit_us)| now - heard_at + transit_us)
     }

@@ -1,7 +1,7 @@
 //! How long a tap's heartbeats have waited on their way, in the network or in a starved node's queues.
 
 use crosstap_protocol::clock::ClockSample;
-use crosstap_timing::SteadyTime;
+use crosstap_timing::{Micros, SteadyTime};
 
 /// The two steady clocks may drift apart by one part in this many.
 const DRIFT: u64 = 1000;
@@ -10,26 +10,26 @@ const DRIFT: u64 = 1000;
 #[derive(Default)]
 pub(super) struct Transit {
     /// The last heartbeat's clock, when it was heard, and how long it had waited.
-    last: Option<(ClockSample, SteadyTime, u64)>,
+    last: Option<(ClockSample, SteadyTime, Micros)>,
 }
 
 impl Transit {
     /// Takes a heartbeat's clock, and returns how long it has waited.
-    pub fn handle_sample(&mut self, sample: ClockSample, now: SteadyTime) -> u64 {
+    pub fn handle_sample(&mut self, sample: ClockSample, now: SteadyTime) -> Micros {
         let waited_us =
             self.last.filter(|(last, ..)| last.id == sample.id).and_then(|(last, heard_at, waited_us)| {
                 // The count starts over when the tap's clock steps.
                 let apart_us = sample.steady_for_us.checked_sub(last.steady_for_us)?;
                 Some((waited_us + (now - heard_at)).saturating_sub(apart_us + apart_us / DRIFT))
             });
-        self.last.insert((sample, now, waited_us.unwrap_or(0))).2
+        self.last.insert((sample, now, waited_us.unwrap_or(Micros::ZERO))).2
     }
 }
 
 #[cfg(test)]
 mod tests {
     use crosstap_protocol::clock::ClockId;
-    use crosstap_timing::SECOND;
+    use crosstap_timing::{SECOND, SignedMicros, WallTime};
 
     use super::*;
 
@@ -38,8 +38,13 @@ mod tests {
         let mut transit = Transit::default();
         let wait_s = |&(process, sent, heard): &(u64, u64, u64)| {
             let id = ClockId { host: 0, process };
-            let sample = ClockSample { id, wall_us: 0, jump_us: 0, steady_for_us: sent * SECOND };
-            transit.handle_sample(sample, SteadyTime::from_micros(heard * SECOND)).div_ceil(SECOND)
+            let sample = ClockSample {
+                id,
+                wall_us: WallTime::ZERO,
+                jump_us: SignedMicros::ZERO,
+                steady_for_us: sent * SECOND,
+            };
+            transit.handle_sample(sample, SteadyTime::from_secs(heard)).div_ceil(SECOND)
         };
         beats.iter().map(wait_s).collect()
     }

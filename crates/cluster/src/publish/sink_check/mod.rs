@@ -14,19 +14,19 @@ use std::collections::VecDeque;
 pub use agreement::Answer;
 use agreement::{Verdict, judge};
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{MILLISECOND, RETRY_US, SECOND, SteadyTime};
+use crosstap_timing::{Micros, RETRY_US, SteadyTime};
 
 use crate::state::{ClusterState, Command, SinkId};
 
 /// How long the others get to read a mark, at first.
-const SHORTEST_ANSWER_US: u64 = 2 * SECOND;
+const SHORTEST_ANSWER_US: Micros = Micros::from_secs(2);
 /// They get longer each time that the answers are late, up to this, since a slow sink is still a sink.
-pub const LONGEST_ANSWER_US: u64 = 30 * SECOND;
+pub const LONGEST_ANSWER_US: Micros = Micros::from_secs(30);
 /// The pause between attempts is a quarter of the time since the first, within these bounds.
-const SHORTEST_PAUSE_US: u64 = 50 * MILLISECOND;
-const LONGEST_PAUSE_US: u64 = 500 * MILLISECOND;
+const SHORTEST_PAUSE_US: Micros = Micros::from_millis(50);
+const LONGEST_PAUSE_US: Micros = Micros::from_millis(500);
 /// Too few answers are usual for this long, while the other nodes start.
-const QUIET_WAIT_US: u64 = 10 * SECOND;
+const QUIET_WAIT_US: Micros = Micros::from_secs(10);
 
 /// What the driver tells a [`SinkCheck`].
 pub enum SinkEvent {
@@ -54,7 +54,7 @@ pub enum SinkJob {
     /// Write this node's mark to the sink in use.
     Mark { mark: u64 },
     /// Ask a node whether its sink has this node's mark.
-    Ask { mark: u64, node: NodeId, limit_us: u64 },
+    Ask { mark: u64, node: NodeId, limit_us: Micros },
     /// End the process with this error. The node has not booted.
     Refuse(String),
 }
@@ -80,7 +80,7 @@ pub(crate) struct SinkCheck {
     step: Step,
     began_at: SteadyTime,
     /// How long the slower of the last write and the last round of questions took.
-    slowest_us: u64,
+    slowest_us: Micros,
     obstacle: Option<String>,
     jobs: VecDeque<SinkJob>,
 }
@@ -118,7 +118,7 @@ impl SinkCheck {
             is_on_trial: false,
             step: Step::Idle,
             began_at: SteadyTime::ZERO,
-            slowest_us: 0,
+            slowest_us: Micros::ZERO,
             obstacle: None,
             jobs: VecDeque::new(),
         }
@@ -228,7 +228,7 @@ impl SinkCheck {
         let using = SinkUse { id, address, is_shared: false };
         self.jobs.push_back(SinkJob::Use(using.clone()));
         (self.using, self.mark, self.obstacle) = (Some(using), self.mark.wrapping_add(1), None);
-        (self.began_at, self.slowest_us) = (now, 0);
+        (self.began_at, self.slowest_us) = (now, Micros::ZERO);
         self.write_mark(now);
     }
 

@@ -1,4 +1,5 @@
 use crosstap_protocol::admin::{Admin, AdminCommand, NodeSpec};
+use crosstap_timing::{CaptureTime, SECOND};
 
 use super::*;
 
@@ -13,7 +14,7 @@ struct Rig {
 
 impl Rig {
     fn start(stated: Option<&str>, configured: &str) -> Rig {
-        let ClusterState { layout, settings, .. } = ClusterState::sample(&[0]);
+        let ClusterState { layout, settings, .. } = ClusterState::sample(&[CaptureTime::ZERO]);
         let spec =
             |name: &str| NodeSpec { name: name.into(), site: "a".into(), address: name.into(), voter: true };
         let mut cluster =

@@ -6,6 +6,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::admin::AdminCommand;
 use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
 use crosstap_protocol::status::Totals;
+use crosstap_timing::Micros;
 use serde::{Deserialize, Serialize};
 
 use super::OutboxFile;
@@ -51,7 +52,12 @@ impl Command {
             Command::CommitWhole { commit, whole } => commit.upgrade(&whole),
             Command::Published { file, delay_us, late_records } => state::Command::Advance {
                 commits: Vec::new(),
-                published: vec![Publication { sink: SinkId::FIRST, file, delay_us, late_records }],
+                published: vec![Publication {
+                    sink: SinkId::FIRST,
+                    file,
+                    delay_us: Micros::from_micros(delay_us),
+                    late_records,
+                }],
             },
             Command::Copied { holder, object_ids } => state::Command::Copied { holder, object_ids },
             Command::Place { placed_version, fence, shards } => {

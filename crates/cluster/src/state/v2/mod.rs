@@ -16,6 +16,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::admin::{Admin, AdminCommand, NodeSpec, TapSpec};
 use crosstap_protocol::ids::{ObjectId, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
+use crosstap_timing::{CaptureTime, Micros};
 pub(super) use outbox::{Deadline, OutboxFile};
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +77,7 @@ impl ClusterState {
         {
             for (&tap, &gap_us) in &commit.gaps_us {
                 let sum_us = cluster.gaps_us.entry(tap).or_default();
-                *sum_us = sum_us.saturating_add(gap_us);
+                *sum_us = sum_us.saturating_add(Micros::from_micros(gap_us));
             }
         }
         // In these versions an added tap starts as late as a new timeout does.
@@ -101,7 +102,7 @@ impl ClusterState {
             taps: Arc::new(self.taps.iter().map(Tap::upgrade).collect()),
             shards: self.shards.clone(),
             totals: self.totals,
-            gaps_us: self.gaps_us.clone(),
+            gaps_us: self.gaps_us.iter().map(|(&tap, &sum_us)| (tap, Micros::from_micros(sum_us))).collect(),
             missed: BTreeMap::new(),
             admin_log: self.admin_log.clone(),
             stopped: self.stopped.clone(),
@@ -142,14 +143,14 @@ impl Tap {
     fn upgrade(&self) -> state::Tap {
         state::Tap {
             spec: self.spec.clone(),
-            from_us: self.from_us,
-            until_us: self.until_us,
+            from_us: CaptureTime::from_micros(self.from_us),
+            until_us: self.until_us.map(CaptureTime::from_micros),
             declared_version: self.declared_version,
             changed_version: self.changed_version,
-            given_up_us: self.given_up_us,
-            recovered_from_us: self.recovered_from_us,
+            given_up_us: CaptureTime::from_micros(self.given_up_us),
+            recovered_from_us: CaptureTime::from_micros(self.recovered_from_us),
             broken: self.broken,
-            missing_from_us: self.missing_from_us,
+            missing_from_us: self.missing_from_us.map(CaptureTime::from_micros),
             retired: self.retired,
             feed: self.feed,
             incarnation: self.incarnation,
@@ -170,7 +171,7 @@ impl From<&state::ClusterState> for ClusterState {
             taps: cluster.taps.iter().map(Tap::from).collect(),
             shards: cluster.shards.clone(),
             totals: cluster.totals,
-            gaps_us: cluster.gaps_us.clone(),
+            gaps_us: cluster.gaps_us.iter().map(|(&tap, sum)| (tap, sum.as_micros())).collect(),
             admin_log: cluster.admin_log.clone(),
             stopped: cluster.stopped.clone(),
         }
@@ -181,14 +182,14 @@ impl From<&state::Tap> for Tap {
     fn from(tap: &state::Tap) -> Tap {
         Tap {
             spec: tap.spec.clone(),
-            from_us: tap.from_us,
-            until_us: tap.until_us,
+            from_us: tap.from_us.as_micros(),
+            until_us: tap.until_us.map(CaptureTime::as_micros),
             declared_version: tap.declared_version,
             changed_version: tap.changed_version,
-            given_up_us: tap.given_up_us,
-            recovered_from_us: tap.recovered_from_us,
+            given_up_us: tap.given_up_us.as_micros(),
+            recovered_from_us: tap.recovered_from_us.as_micros(),
             broken: tap.broken,
-            missing_from_us: tap.missing_from_us,
+            missing_from_us: tap.missing_from_us.map(CaptureTime::as_micros),
             retired: tap.retired,
             feed: tap.feed,
             incarnation: tap.incarnation,

@@ -1,6 +1,7 @@
 //! An outbox's file as versions 2 and 3 of the Raft log store it.
 
 use crosstap_conntrack::Schedule;
+use crosstap_timing::{Micros, WallTime};
 use serde::{Deserialize, Serialize};
 
 use crate::state::{self, ObjectRef, Silence};
@@ -21,9 +22,12 @@ pub struct Deadline {
 
 impl OutboxFile {
     pub fn upgrade(&self) -> state::OutboxFile {
-        let deadlines = self.deadlines.iter().map(|&Deadline { start_us, idle_us, records }| {
-            state::Deadline { start_us, silence: Silence::LengthUs(idle_us), records }
-        });
+        let deadlines =
+            self.deadlines.iter().map(|&Deadline { start_us, idle_us, records }| state::Deadline {
+                start_us: WallTime::from_micros(start_us),
+                silence: Silence::LengthUs(Micros::from_micros(idle_us)),
+                records,
+            });
         state::OutboxFile {
             object: self.object.clone(),
             path: self.path.clone(),
@@ -32,9 +36,12 @@ impl OutboxFile {
     }
 
     pub fn of(file: &state::OutboxFile, schedule: &Schedule) -> OutboxFile {
-        let deadlines = file.deadlines.iter().map(|&state::Deadline { start_us, silence, records }| {
-            Deadline { start_us, idle_us: silence.length_us(schedule), records }
-        });
+        let deadlines =
+            file.deadlines.iter().map(|&state::Deadline { start_us, silence, records }| Deadline {
+                start_us: start_us.as_micros(),
+                idle_us: silence.length_us(schedule).as_micros(),
+                records,
+            });
         OutboxFile { object: file.object.clone(), path: file.path.clone(), deadlines: deadlines.collect() }
     }
 }

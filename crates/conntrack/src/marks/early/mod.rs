@@ -10,6 +10,7 @@ mod stored;
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, PartialScope, Record, Taps};
 use crosstap_tcp::{HalfOpen, Rules};
+use crosstap_timing::CaptureTime;
 
 use self::piece::LaterPiece;
 use self::stored::{LaterPieces, Name};
@@ -19,10 +20,10 @@ use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Tracked};
 #[derive(Default)]
 pub(crate) struct EarlyExports {
     /// Every open connection last seen before this has been exported as it stands. So an export changes no entry.
-    before_us: u64,
+    before_us: CaptureTime,
     /// The brief connections that began before this are booked, and are all counted alike: see
     /// [`count_brief`](Self::count_brief).
-    brief_before_us: u64,
+    brief_before_us: CaptureTime,
     is_brief_partial: bool,
     /// The taps that were waited for meanwhile.
     taps: Taps,
@@ -43,19 +44,19 @@ impl EarlyExports {
     }
 
     /// Called once every connection last seen before `before_us` has been exported.
-    pub fn end_export(&mut self, before_us: u64) {
+    pub fn end_export(&mut self, before_us: CaptureTime) {
         self.before_us = self.before_us.max(before_us);
     }
 
     /// Says that the brief connections that began before `before_us` are booked, and all partial or none. So they can
     /// stay in their log, which has no room to say that of each.
-    pub fn count_brief(&mut self, before_us: u64, is_partial: bool) {
+    pub fn count_brief(&mut self, before_us: CaptureTime, is_partial: bool) {
         (self.brief_before_us, self.is_brief_partial) = (before_us, is_partial);
     }
 
     /// The latest arguments of [`count_brief`](Self::count_brief).
     #[inline]
-    pub fn brief_count(&self) -> (u64, bool) {
+    pub fn brief_count(&self) -> (CaptureTime, bool) {
         (self.brief_before_us, self.is_brief_partial)
     }
 
@@ -85,7 +86,7 @@ impl EarlyExports {
     pub fn begin_piece<const N: usize, S: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
-        now_us: u64,
+        now_us: CaptureTime,
         rules: &Rules,
     ) {
         if self.has_exported(entry.conn.last_seen_us()) {
@@ -100,7 +101,7 @@ impl EarlyExports {
         &mut self,
         entry: &Entry<N, S>,
         successor: &Entry<N, T>,
-        now_us: u64,
+        now_us: CaptureTime,
         rules: &Rules,
     ) {
         self.begin_piece(entry, now_us, rules);
@@ -115,13 +116,13 @@ impl EarlyExports {
     }
 
     /// Every open connection that was last seen earlier has been exported.
-    pub fn before_us(&self) -> u64 {
+    pub fn before_us(&self) -> CaptureTime {
         self.before_us
     }
 
     /// Whether an open connection has been exported with all its packets.
     #[inline]
-    pub fn has_exported(&self, last_seen_us: u64) -> bool {
+    pub fn has_exported(&self, last_seen_us: CaptureTime) -> bool {
         last_seen_us < self.before_us
     }
 

@@ -1,6 +1,7 @@
 //! What a connection has done since it was exported early: its record, less what has been exported.
 
 use crosstap_record::{Direction, Handshake, Path, Record, Taps};
+use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
 use super::{add_taps, mark};
@@ -8,7 +9,7 @@ use super::{add_taps, mark};
 /// Deltas hold it in postcard encoding.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct LaterPiece {
-    first_seen_us: u64,
+    first_seen_us: CaptureTime,
     /// `None` if the connection itself was not exported, but took over the packets of one that was.
     origin: Option<Origin>,
     /// The taps that were waited for.
@@ -21,7 +22,7 @@ pub(super) struct LaterPiece {
 /// What a later piece keeps of the first.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Origin {
-    first_seen_us: u64,
+    first_seen_us: CaptureTime,
     client_is_lower: bool,
     client_isn: Option<u32>,
 }
@@ -44,7 +45,12 @@ struct Columns<'a> {
 
 impl LaterPiece {
     /// The piece that begins at `now_us`, after `record` has been exported: as the `previous` piece, if there was one.
-    pub fn after(record: &Record, previous: Option<LaterPiece>, taps: &Taps, now_us: u64) -> LaterPiece {
+    pub fn after(
+        record: &Record,
+        previous: Option<LaterPiece>,
+        taps: &Taps,
+        now_us: CaptureTime,
+    ) -> LaterPiece {
         let client_is_lower = record.client < record.server;
         let own = Origin {
             first_seen_us: record.resumed_from_us.unwrap_or(record.first_seen_us),
@@ -63,7 +69,7 @@ impl LaterPiece {
     }
 
     /// For a connection of which nothing has been exported.
-    pub fn whole(first_seen_us: u64) -> LaterPiece {
+    pub fn whole(first_seen_us: CaptureTime) -> LaterPiece {
         LaterPiece { first_seen_us, ..LaterPiece::default() }
     }
 

@@ -4,10 +4,11 @@
 //! longer needed. A restore keeps those whose connections are still open.
 
 use crosstap_packet::FlowKey;
+use crosstap_timing::CaptureTime;
 
 use super::EarlyExports;
 use super::piece::LaterPiece;
-use crate::bytes::{put_with_length, take_with_length};
+use crate::bytes::{put_times, put_with_length, take_times, take_with_length};
 use crate::table::entry::{Entry, Tracked, allocated_bytes, flow_key};
 use crate::table::hash::KeyHasher;
 use crate::table::{Store, in_table};
@@ -20,7 +21,7 @@ const USUAL_PIECE_BYTES: usize = 512;
 pub(super) struct Name {
     key: FlowKey,
     sibling_id: u8,
-    pub first_seen_us: u64,
+    pub first_seen_us: CaptureTime,
 }
 
 impl Name {
@@ -50,7 +51,7 @@ struct Kept {
     /// Encoded, which takes a quarter of the room.
     piece: Box<[u8]>,
     /// The horizon of the delta that holds it.
-    stored_us: Option<u64>,
+    stored_us: Option<CaptureTime>,
 }
 
 impl Kept {
@@ -117,7 +118,7 @@ impl EarlyExports {
     }
 
     /// Appends its part of the delta at `horizon_us`, which makes those before `needed_from_us` needless.
-    pub fn put(&mut self, needed_from_us: u64, horizon_us: u64, out: &mut Vec<u8>) {
+    pub fn put(&mut self, needed_from_us: CaptureTime, horizon_us: CaptureTime, out: &mut Vec<u8>) {
         let put_value = |out: &mut Vec<u8>, bytes: &[u8]| put_with_length(out, |out| out.extend(bytes));
         let head = postcard::to_extend(&(self.before_us, &self.taps, self.brief_count()), Vec::new());
         put_value(out, &head.expect("numbers can be serialised"));
@@ -137,17 +138,18 @@ impl EarlyExports {
                 kept.stored_us = Some(horizon_us);
                 put_value(out, name.key.as_bytes());
                 out.push(name.sibling_id);
-                out.extend(first_seen_us.to_le_bytes());
+                put_times(out, [first_seen_us]);
                 put_value(out, &kept.piece);
             }
         });
     }
 
     /// Reads its part of the delta that was taken at `stored_us`, after those of all newer ones.
-    pub fn load(&mut self, input: &mut &[u8], stored_us: u64, is_newest: bool) -> Option<()> {
+    pub fn load(&mut self, input: &mut &[u8], stored_us: CaptureTime, is_newest: bool) -> Option<()> {
         let (head, rest) = postcard::take_from_bytes(take_with_length(input)?).ok()?;
         // Version 3 has no more in its head.
-        let brief = if rest.is_empty() { (0, false) } else { postcard::from_bytes(rest).ok()? };
+        let brief =
+            if rest.is_empty() { (CaptureTime::ZERO, false) } else { postcard::from_bytes(rest).ok()? };
         if is_newest {
             (self.before_us, self.taps) = head;
             (self.brief_before_us, self.is_brief_partial) = brief;
@@ -156,7 +158,7 @@ impl EarlyExports {
         while !pieces.is_empty() {
             let key = flow_key(take_with_length(pieces).filter(|key| matches!(key.len(), 12 | 36))?);
             let sibling_id = *pieces.split_off_first()?;
-            let first_seen_us = u64::from_le_bytes(pieces.split_off(..size_of::<u64>())?.try_into().ok()?);
+            let [first_seen_us] = take_times(pieces)?;
             let name = Name { key, sibling_id, first_seen_us };
             let kept = Kept { piece: take_with_length(pieces)?.into(), stored_us: Some(stored_us) };
             kept.decode()?;

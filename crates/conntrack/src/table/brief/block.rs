@@ -8,14 +8,15 @@
 //! | states | the same |
 
 use crosstap_tcp::{HalfOpen, SingleSyn};
+use crosstap_timing::CaptureTime;
 
-use crate::bytes::{put, take};
+use crate::bytes::{put, put_times, take, take_times};
 use crate::cpu::{prefetch, set_bits};
 use crate::table::entry::allocated_bytes;
 
 /// The index names a row by one byte. With twice as many, the allocator wastes up to 5 B more for each.
 pub(super) const ROWS: usize = 128;
-const WHOLE: u64 = u64::MAX;
+const WHOLE: CaptureTime = CaptureTime::MAX;
 
 pub(super) struct Block<const N: usize> {
     keys: Vec<[u8; N]>,
@@ -25,28 +26,28 @@ pub(super) struct Block<const N: usize> {
     /// A bit for each row that has not left.
     present: [u64; ROWS / 64],
     /// None of those began before this, and none was last seen after the other.
-    pub earliest_us: u64,
-    pub latest_us: u64,
+    pub earliest_us: CaptureTime,
+    pub latest_us: CaptureTime,
     /// Whether no further delta need hold it.
     pub is_stored: bool,
 }
 
 enum States {
-    Single { base_us: u64, syns: Vec<SingleSyn> },
+    Single { base_us: CaptureTime, syns: Vec<SingleSyn> },
     Whole(Vec<HalfOpen>),
 }
 
 impl<const N: usize> Block<N> {
     /// With a `base_us` it holds single SYNs.
-    pub fn new(base_us: Option<u64>) -> Block<N> {
+    pub fn new(base_us: Option<CaptureTime>) -> Block<N> {
         Block {
             keys: Vec::new(),
             states: base_us
                 .map_or(States::Whole(Vec::new()), |base_us| States::Single { base_us, syns: Vec::new() }),
             rows: 0,
             present: [0; ROWS / 64],
-            earliest_us: u64::MAX,
-            latest_us: 0,
+            earliest_us: CaptureTime::MAX,
+            latest_us: CaptureTime::ZERO,
             is_stored: false,
         }
     }
@@ -145,7 +146,7 @@ impl<const N: usize> Block<N> {
     #[inline(always)]
     pub fn drain(&mut self, mut leaves: impl FnMut(&[u8; N], HalfOpen) -> bool) {
         let Block { keys, states, present, earliest_us, .. } = self;
-        *earliest_us = u64::MAX;
+        *earliest_us = CaptureTime::MAX;
         // Apart for the two forms, so that the compiler knows what a single SYN lacks.
         macro_rules! drain {
             (|$row:ident| $half_open:expr) => {
@@ -178,7 +179,8 @@ impl<const N: usize> Block<N> {
 
     pub fn put(&self, out: &mut Vec<u8>) {
         let base_us = if let States::Single { base_us, .. } = self.states { base_us } else { WHOLE };
-        put(out, [self.len() as u64, base_us]);
+        put(out, [self.len() as u64]);
+        put_times(out, [base_us]);
         self.each_row(|row| out.extend_from_slice(&self.keys[row]));
         match &self.states {
             States::Single { syns, .. } => self.each_row(|row| out.extend_from_slice(&syns[row].0)),
@@ -188,7 +190,8 @@ impl<const N: usize> Block<N> {
 
     /// Reads what [`put`](Self::put) wrote, with states of `version`.
     pub fn load(input: &mut &[u8], version: u8, mut each: impl FnMut(&[u8; N], HalfOpen)) -> Option<()> {
-        let [count, base_us] = take(input)?;
+        let [count] = take(input)?;
+        let [base_us] = take_times(input)?;
         let keys = input.split_off(..usize::try_from(count).ok()?.checked_mul(N)?)?;
         for key in keys.as_chunks().0 {
             let half_open = match base_us {

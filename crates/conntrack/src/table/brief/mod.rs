@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_tcp::{HalfOpen, SingleSyn};
+use crosstap_timing::CaptureTime;
 
 use self::block::{Block, ROWS};
 use self::index::{Index, Place};
@@ -29,14 +30,14 @@ pub(crate) struct BriefLog<const N: usize> {
     /// The positions of the blocks that take this step's whole states and single SYNs.
     open: [Option<usize>; 2],
     /// Of the times of this step's single SYNs.
-    base_us: Option<u64>,
+    base_us: Option<CaptureTime>,
     index: Index,
     len: usize,
     /// Those that have left count too, while their block is there.
     rows: usize,
     block_bytes: usize,
     /// No connection began before this.
-    earliest_us: Option<u64>,
+    earliest_us: Option<CaptureTime>,
     /// Whether some have moved into the tables unasked during this step, where the step's hints do not show them.
     pub has_moved_any: bool,
 }
@@ -47,13 +48,13 @@ impl<const N: usize> BriefLog<N> {
     }
 
     #[inline]
-    pub fn earliest_us(&self) -> u64 {
-        self.earliest_us.unwrap_or(u64::MAX)
+    pub fn earliest_us(&self) -> CaptureTime {
+        self.earliest_us.unwrap_or(CaptureTime::MAX)
     }
 
     /// No connection of the oldest block was last seen after this.
-    pub fn oldest_block_us(&self) -> u64 {
-        self.blocks.front().map_or(u64::MAX, |block| block.latest_us)
+    pub fn oldest_block_us(&self) -> CaptureTime {
+        self.blocks.front().map_or(CaptureTime::MAX, |block| block.latest_us)
     }
 
     #[inline]
@@ -108,7 +109,7 @@ impl<const N: usize> BriefLog<N> {
 
     /// Visits at least those that were first or last seen during `times_us`.
     #[inline]
-    pub fn visit(&self, times_us: Range<u64>, mut visit: impl FnMut(&[u8; N], HalfOpen)) {
+    pub fn visit(&self, times_us: Range<CaptureTime>, mut visit: impl FnMut(&[u8; N], HalfOpen)) {
         for block in self
             .blocks
             .iter()
@@ -197,12 +198,12 @@ impl<const N: usize> BriefLog<N> {
     #[inline(always)]
     pub fn drain(
         &mut self,
-        before_us: u64,
-        time_us: fn(&HalfOpen) -> u64,
+        before_us: CaptureTime,
+        time_us: fn(&HalfOpen) -> CaptureTime,
         mut visit: impl FnMut(&[u8; N], HalfOpen),
     ) {
         self.close_blocks();
-        let (mut earliest_us, mut len) = (u64::MAX, self.len);
+        let (mut earliest_us, mut len) = (CaptureTime::MAX, self.len);
         for position in 0..self.blocks.len() {
             if self.blocks[position].earliest_us < before_us {
                 self.blocks[position].drain(
@@ -249,7 +250,7 @@ impl<const N: usize> BriefLog<N> {
     }
 
     /// Appends the blocks that a delta taken at `horizon_us` must hold.
-    pub fn put(&mut self, horizon_us: u64, out: &mut Vec<u8>) {
+    pub fn put(&mut self, horizon_us: CaptureTime, out: &mut Vec<u8>) {
         self.close_blocks();
         let new = || self.blocks.iter().filter(|block| !block.is_stored);
         put(out, [new().count() as u64]);
@@ -262,7 +263,7 @@ impl<const N: usize> BriefLog<N> {
     }
 
     /// A block with a packet beyond the horizon outlives this delta, so the next must repeat it.
-    pub fn mark_stored(&mut self, horizon_us: u64) {
+    pub fn mark_stored(&mut self, horizon_us: CaptureTime) {
         self.blocks.iter_mut().for_each(|block| block.is_stored |= block.latest_us <= horizon_us);
     }
 

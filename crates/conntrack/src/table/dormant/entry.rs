@@ -7,8 +7,9 @@
 //! A *trace* has no state either, but an exposure. It stands for a connection that might be dormant but for an outage.
 
 use crosstap_tcp::{DormantState, STATE_VERSION};
+use crosstap_timing::{CaptureTime, Micros};
 
-use crate::bytes::{put, put_with_length, take_with_length};
+use crate::bytes::{put_times, put_with_length, take_with_length};
 use crate::table::entry::MAX_SIBLINGS;
 use crate::table::hash::KeyHasher;
 
@@ -30,16 +31,16 @@ pub(crate) struct DormantEntry<'a> {
 impl<'a> DormantEntry<'a> {
     pub fn put<const N: usize>(
         (key, sibling_id): (&[u8; N], u8),
-        last_seen_us: u64,
-        exposed_since_us: u64,
+        last_seen_us: CaptureTime,
+        exposed_since_us: CaptureTime,
         out: &mut Vec<u8>,
         put_state: impl FnOnce(&mut Vec<u8>),
     ) {
         put_with_length(out, |out| {
             out.push(sibling_id | if N > 12 { IS_V6 } else { 0 });
             out.extend_from_slice(key);
-            put(out, [last_seen_us]);
-            let exposed_us = last_seen_us.wrapping_sub(exposed_since_us);
+            put_times(out, [last_seen_us]);
+            let exposed_us = last_seen_us.wrapping_since(exposed_since_us).as_micros();
             let len = size_of::<u64>() - exposed_us.leading_zeros() as usize / 8;
             put_with_length(out, |out| out.extend_from_slice(&exposed_us.to_le_bytes()[..len]));
             out.push(STATE_VERSION);
@@ -88,7 +89,7 @@ impl<'a> DormantEntry<'a> {
     }
 
     /// Orders a key's entries by their last packets, whatever order they were stored in.
-    pub fn age_order(&self) -> (u64, &'a [u8]) {
+    pub fn age_order(&self) -> (CaptureTime, &'a [u8]) {
         (self.last_seen_us(), self.state)
     }
 
@@ -107,13 +108,13 @@ impl<'a> DormantEntry<'a> {
         }
     }
 
-    pub fn last_seen_us(&self) -> u64 {
-        u64::from_le_bytes(*self.name.last_chunk().expect("a name ends in a time"))
+    pub fn last_seen_us(&self) -> CaptureTime {
+        CaptureTime::from_micros(u64::from_le_bytes(*self.name.last_chunk().expect("a name ends in a time")))
     }
 
-    pub fn exposed_since_us(&self) -> u64 {
+    pub fn exposed_since_us(&self) -> CaptureTime {
         let exposed_us = self.exposure.iter().rev().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
-        self.last_seen_us().wrapping_sub(exposed_us)
+        self.last_seen_us().wrapping_sub(Micros::from_micros(exposed_us))
     }
 }
 

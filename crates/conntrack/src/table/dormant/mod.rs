@@ -4,6 +4,8 @@
 
 pub(crate) mod entry;
 
+use crosstap_timing::{CaptureTime, MICROSECOND};
+
 use self::entry::DormantEntry;
 use crate::cpu::prefetch;
 use crate::table::entry::allocated_bytes;
@@ -27,7 +29,7 @@ pub(crate) struct DormantTable {
     len: usize,
     heap_bytes: usize,
     /// It holds nothing that was last seen before this.
-    forgotten_before_us: u64,
+    forgotten_before_us: CaptureTime,
     pub changes: Changes,
 }
 
@@ -35,9 +37,9 @@ struct Page {
     bytes: Vec<u8>,
     gone_bytes: usize,
     /// No entry was last seen before this.
-    earliest_us: u64,
+    earliest_us: CaptureTime,
     /// The horizon of the latest delta that holds its entries.
-    stored_us: Option<u64>,
+    stored_us: Option<CaptureTime>,
 }
 
 /// What has happened since the last delta.
@@ -47,7 +49,7 @@ pub(crate) struct Changes {
     /// The names of the stored entries that have resumed or were dropped.
     pub resumed: Vec<u8>,
     /// Every stored entry that was last seen before this has been evicted.
-    pub evicted_before_us: u64,
+    pub evicted_before_us: CaptureTime,
 }
 
 impl Page {
@@ -127,14 +129,19 @@ impl DormantTable {
     }
 
     /// `stored_us` is the horizon of the delta that holds the entry, if one does.
-    pub fn insert(&mut self, entry: DormantEntry, stored_us: Option<u64>, hasher: &KeyHasher) {
+    pub fn insert(&mut self, entry: DormantEntry, stored_us: Option<CaptureTime>, hasher: &KeyHasher) {
         let len = entry.bytes.len();
         let has_room = |page: &Page| page.stored_us == stored_us && page.bytes.len() + len <= PAGE_BYTES;
         if !self.pages.last().is_some_and(has_room) {
             if self.pages.len() == self.pages.capacity() {
                 self.pages.reserve_exact(self.pages.len() / 8 + 1);
             }
-            self.pages.push(Page { bytes: Vec::new(), gone_bytes: 0, earliest_us: u64::MAX, stored_us });
+            self.pages.push(Page {
+                bytes: Vec::new(),
+                gone_bytes: 0,
+                earliest_us: CaptureTime::MAX,
+                stored_us,
+            });
         }
         let number = self.pages.len() - 1;
         let offset = self.pages[number].bytes.len();
@@ -193,7 +200,7 @@ impl DormantTable {
     }
 
     /// Appends the entries that no delta from `needed_from_us` on holds, for the delta at `horizon_us`.
-    pub fn store_due(&mut self, needed_from_us: u64, horizon_us: u64, out: &mut Vec<u8>) {
+    pub fn store_due(&mut self, needed_from_us: CaptureTime, horizon_us: CaptureTime, out: &mut Vec<u8>) {
         for number in 0..self.pages.len() {
             if self.pages[number].stored_us.is_none_or(|stored_us| stored_us < needed_from_us) {
                 self.edit_page(number, |page| {
@@ -210,7 +217,7 @@ impl DormantTable {
     }
 
     #[inline]
-    pub fn forget_before(&mut self, time_us: u64, hasher: &KeyHasher) {
+    pub fn forget_before(&mut self, time_us: CaptureTime, hasher: &KeyHasher) {
         if time_us > self.forgotten_before_us {
             self.forgotten_before_us = time_us;
             self.remove_before(time_us, hasher, |_| {});
@@ -220,13 +227,18 @@ impl DormantTable {
     /// Evicts the longest silent entries, for about `bytes`. It is not empty.
     pub fn evict(&mut self, bytes: usize, hasher: &KeyHasher, evicted: impl FnMut(DormantEntry)) {
         let count = bytes.div_ceil(self.memory_bytes() / self.len).clamp(1, self.len);
-        let mut times_us: Vec<u64> = self.entries().map(|entry| entry.last_seen_us()).collect();
-        let before_us = times_us.select_nth_unstable(count - 1).1.saturating_add(1);
+        let mut times_us: Vec<CaptureTime> = self.entries().map(|entry| entry.last_seen_us()).collect();
+        let before_us = times_us.select_nth_unstable(count - 1).1.saturating_add(MICROSECOND);
         self.remove_before(before_us, hasher, evicted);
         self.changes.evicted_before_us = self.changes.evicted_before_us.max(before_us);
     }
 
-    fn remove_before(&mut self, time_us: u64, hasher: &KeyHasher, mut removed: impl FnMut(DormantEntry)) {
+    fn remove_before(
+        &mut self,
+        time_us: CaptureTime,
+        hasher: &KeyHasher,
+        mut removed: impl FnMut(DormantEntry),
+    ) {
         for number in (0..self.pages.len()).rev() {
             if self.pages[number].earliest_us < time_us {
                 self.repack(number, hasher, |entry| {
@@ -244,7 +256,8 @@ impl DormantTable {
 
     /// Packs the entries of a page that stay. If none does, the last page takes its number.
     fn repack(&mut self, number: usize, hasher: &KeyHasher, mut stays: impl FnMut(DormantEntry) -> bool) {
-        let (mut bytes, mut earliest_us) = (Vec::with_capacity(self.pages[number].bytes.len()), u64::MAX);
+        let (mut bytes, mut earliest_us) =
+            (Vec::with_capacity(self.pages[number].bytes.len()), CaptureTime::MAX);
         for (offset, entry) in self.pages[number].entries() {
             if !stays(entry) {
                 self.index.remove(entry.hash(hasher), slot(number, offset));

@@ -2,6 +2,8 @@
 
 mod stored;
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use crate::table::entry::allocated_bytes;
 use crate::table::hash::{mix, scale};
 
@@ -28,16 +30,16 @@ pub(crate) struct EvictionFilter {
 #[derive(Clone, Copy, Default)]
 struct Allowance {
     bytes: usize,
-    now_us: u64,
+    now_us: CaptureTime,
     /// How long a generation takes keys.
-    span_us: u64,
+    span_us: Micros,
 }
 
 struct Generation {
     id: u64,
-    begun_us: u64,
+    begun_us: CaptureTime,
     /// No packet from this time on could have joined any of its connections.
-    until_us: u64,
+    until_us: CaptureTime,
     keys: u64,
     /// At least one.
     blocks: Box<[Block]>,
@@ -46,7 +48,7 @@ struct Generation {
 
 impl Generation {
     /// Whether it is still needed at `time_us`.
-    fn outlives(&self, time_us: u64) -> bool {
+    fn outlives(&self, time_us: CaptureTime) -> bool {
         self.until_us > time_us
     }
 }
@@ -61,7 +63,7 @@ impl EvictionFilter {
     }
 
     #[inline]
-    pub fn contains(&self, hash: u64, time_us: u64) -> bool {
+    pub fn contains(&self, hash: u64, time_us: CaptureTime) -> bool {
         if self.generations.is_empty() {
             return false;
         }
@@ -74,7 +76,7 @@ impl EvictionFilter {
         })
     }
 
-    pub fn insert(&mut self, hash: u64, until_us: u64) {
+    pub fn insert(&mut self, hash: u64, until_us: CaptureTime) {
         if let Some(blocks) = self.blocks_for_new_generation() {
             let blocks = vec![Block::default(); blocks].into();
             let begun_us = self.allowance.now_us;
@@ -98,7 +100,7 @@ impl EvictionFilter {
     }
 
     /// Sets the filter's share of memory, and halves generations until they are within it.
-    pub fn allow(&mut self, bytes: usize, now_us: u64, idle_timeout_us: u64) {
+    pub fn allow(&mut self, bytes: usize, now_us: CaptureTime, idle_timeout_us: Micros) {
         self.allowance = Allowance { bytes, now_us, span_us: idle_timeout_us / SPANS };
         while self.block_bytes > bytes
             && let Some(largest) =
@@ -112,7 +114,7 @@ impl EvictionFilter {
     }
 
     #[inline]
-    pub fn forget(&mut self, horizon_us: u64) {
+    pub fn forget(&mut self, horizon_us: CaptureTime) {
         if self.generations.iter().any(|generation| !generation.outlives(horizon_us)) {
             self.generations.retain(|generation| generation.outlives(horizon_us));
             self.generations.shrink_to_fit();
@@ -121,7 +123,7 @@ impl EvictionFilter {
     }
 
     /// Gives each generation the end that `moved` makes of its own, after a change of the timeouts.
-    pub fn move_ends(&mut self, moved: impl Fn(u64) -> u64) {
+    pub fn move_ends(&mut self, moved: impl Fn(CaptureTime) -> CaptureTime) {
         for generation in &mut self.generations {
             generation.until_us = moved(generation.until_us);
             // It may now outlive the delta that holds it.
@@ -139,7 +141,7 @@ impl EvictionFilter {
         let Allowance { bytes, now_us, span_us } = self.allowance;
         let largest = (bytes / size_of::<Block>() * 4 / (4 * SPANS as usize + 5)).max(1);
         let Some(last) = self.generations.last() else { return Some(halvable(largest / 64)) };
-        let age_us = now_us.saturating_sub(last.begun_us);
+        let age_us = now_us.saturating_since(last.begun_us);
         // A generation near the largest size goes on taking keys when it is full, because another would not
         // fit.
         let outgrown = last.keys >= last.blocks.len() as u64 * KEYS_PER_BLOCK
@@ -147,8 +149,8 @@ impl EvictionFilter {
             && self.generations.len() < GENERATIONS;
         (age_us > span_us || outgrown).then(|| {
             // Enough for a whole span at the rate seen so far, and a quarter to spare.
-            let keys =
-                u128::from(last.keys) * u128::from(span_us) / u128::from(age_us.max(span_us / 16).max(1));
+            let keys = u128::from(last.keys) * u128::from(span_us.as_micros())
+                / u128::from(age_us.max(span_us / 16).as_micros().max(1));
             halvable((keys * 5 / 4 / u128::from(KEYS_PER_BLOCK)).min(largest as u128) as usize)
         })
     }
@@ -177,22 +179,25 @@ fn pattern(hash: u64) -> Block {
 
 #[cfg(test)]
 mod tests {
+
     use super::*;
 
     #[test]
     fn no_key_is_forgotten_early_however_the_allowance_is_cut() {
-        const IDLE_US: u64 = 4_000;
+        const IDLE_US: Micros = Micros::from_millis(4);
         let mut filter = EvictionFilter::default();
-        for now_us in 0..20_000 {
-            if now_us % 100 == 0 {
+        let at = CaptureTime::from_micros;
+        for number in 0..20_000 {
+            let now_us = at(number);
+            if number % 100 == 0 {
                 filter.forget(now_us);
-                filter.allow(((mix(now_us / 1000) % 40_000) >> (now_us / 700 % 7)) as usize, now_us, IDLE_US);
-                let open = now_us.saturating_sub(IDLE_US - 1)..now_us;
-                assert!(open.into_iter().all(|evicted_us| filter.contains(mix(evicted_us), now_us)));
+                filter.allow(((mix(number / 1000) % 40_000) >> (number / 700 % 7)) as usize, now_us, IDLE_US);
+                let open = number.saturating_sub(IDLE_US.as_micros() - 1)..number;
+                assert!(open.into_iter().all(|evicted| filter.contains(mix(evicted), now_us)));
             }
-            filter.insert(mix(now_us), now_us + IDLE_US);
+            filter.insert(mix(number), now_us + IDLE_US);
         }
-        filter.forget(20_000 + IDLE_US);
+        filter.forget(at(20_000) + IDLE_US);
         assert_eq!(filter.memory_bytes(), 0);
     }
 }

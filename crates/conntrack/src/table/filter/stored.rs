@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use crosstap_timing::CaptureTime;
+
 use super::{Block, EvictionFilter, Generation};
-use crate::bytes::{put, take};
+use crate::bytes::{put, put_times, take, take_times};
 
 impl EvictionFilter {
     /// Makes the next delta hold all of it.
@@ -17,14 +19,16 @@ impl EvictionFilter {
     }
 
     /// The delta will be deleted at `deleted_us`, so the next one repeats the generations that last longer.
-    pub fn put(&mut self, deleted_us: u64, out: &mut Vec<u8>) {
+    pub fn put(&mut self, deleted_us: CaptureTime, out: &mut Vec<u8>) {
         let changed = self.generations.iter().filter(|generation| generation.changed).count();
         put(out, [self.next_id, changed as u64]);
         for generation in &mut self.generations {
             if generation.changed {
                 generation.changed = generation.outlives(deleted_us);
                 let Generation { id, begun_us, until_us, keys, ref blocks, .. } = *generation;
-                put(out, [id, begun_us, until_us, keys, blocks.len() as u64]);
+                put(out, [id]);
+                put_times(out, [begun_us, until_us]);
+                put(out, [keys, blocks.len() as u64]);
                 blocks.iter().for_each(|&block| put(out, block));
             }
         }
@@ -34,13 +38,15 @@ impl EvictionFilter {
     pub fn load(
         &mut self,
         input: &mut &[u8],
-        lifetime_us: Range<u64>,
-        moved: impl Fn(u64) -> u64,
+        lifetime_us: Range<CaptureTime>,
+        moved: impl Fn(CaptureTime) -> CaptureTime,
     ) -> Option<()> {
         let [next_id, generations] = take(input)?;
         self.next_id = self.next_id.max(next_id);
         for _ in 0..generations {
-            let [id, begun_us, until_us, keys, blocks] = take(input)?;
+            let [id] = take(input)?;
+            let [begun_us, until_us] = take_times(input)?;
+            let [keys, blocks] = take(input)?;
             let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
             if blocks.is_empty() {
                 return None;

@@ -3,6 +3,7 @@
 //! A NAT leaves many finished connections on a key. Asking them about each packet costs several times more than its analysis.
 
 use crosstap_tcp::{Bound, Packets, Siblings, Unclaimed};
+use crosstap_timing::CaptureTime;
 
 use super::SiblingSet;
 
@@ -55,7 +56,7 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         &mut self,
         taker: usize,
         mut numbers: Unclaimed,
-        now_us: u64,
+        now_us: CaptureTime,
         period: Bound,
     ) -> Option<Unclaimed> {
         // A tainted taker would taint the others with each segment.

@@ -10,7 +10,7 @@ use crate::messages::{Hello, NodeAddress, ShardAck, ToNode, ToTap};
 use crate::messages::{MAX_FEED_FRAME_BYTES, Part};
 use crate::spans::Spans;
 use crate::turn::Turn;
-use crosstap_timing::{SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, SteadyTime};
 
 #[test]
 fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb_s() {
@@ -19,15 +19,15 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node], capacity);
         buffer.handle_connected(0);
-        for max_lag_us in max_lags_s.iter().map(|max_lag_s| max_lag_s * SECOND) {
+        for max_lag_us in max_lags_s.iter().map(|&max_lag_s| max_lag_s * SECOND) {
             buffer.hear(
                 0,
                 ToTap::Welcome {
                     took_over: false,
                     has_predecessor: false,
-                    given_up_us: 0,
+                    given_up_us: CaptureTime::ZERO,
                     was_dark: false,
-                    from_us: 0,
+                    from_us: CaptureTime::ZERO,
                     until_us: None,
                     nodes: Vec::new(),
                     version: 0,
@@ -55,13 +55,13 @@ fn welcome(took_over: bool) -> ToTap {
     ToTap::Welcome {
         took_over,
         has_predecessor: took_over,
-        given_up_us: 0,
+        given_up_us: CaptureTime::ZERO,
         was_dark: false,
-        from_us: 0,
+        from_us: CaptureTime::ZERO,
         until_us: None,
         nodes: Vec::new(),
         version: 0,
-        max_lag_us: 0,
+        max_lag_us: Micros::ZERO,
     }
 }
 
@@ -79,15 +79,19 @@ fn connect(buffer: &mut TapBuffer, node: usize) {
 /// One packet in the step that begins at `second`.
 fn push(buffer: &mut TapBuffer, second: u64) {
     let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
-    let (from_us, to_us) = (buffer.captured_us(), (second + 1) * SECOND);
+    let (from_us, to_us) = (buffer.captured_us(), at(second + 1));
     buffer.push(
         Batch { from_us, to_us, lossy: false, slices, ..Batch::default() },
-        SteadyTime::from_micros(to_us),
+        SteadyTime::ZERO + to_us.since_zero(),
     );
 }
 
+fn at(second: u64) -> CaptureTime {
+    CaptureTime::from_secs(second)
+}
+
 fn ack(assigned_version: u64, committed_s: u64, refused: Spans) -> ToTap {
-    let committed_us = committed_s * SECOND;
+    let committed_us = at(committed_s);
     ToTap::ShardAcks(vec![ShardAck {
         shard: ShardId(0),
         assigned_version,
@@ -102,7 +106,7 @@ fn sent(buffer: &mut TapBuffer, node: usize) -> Vec<ToNode> {
     let next = || {
         let message = buffer.poll_transmit(node, SteadyTime::ZERO)?;
         if let ToNode::Ask(ask) = message {
-            buffer.hear(node, ToTap::Turn { turn: Turn::new(ask.step_bytes), waited_us: 0 });
+            buffer.hear(node, ToTap::Turn { turn: Turn::new(ask.step_bytes), waited_us: Micros::ZERO });
         }
         Some(message)
     };
@@ -144,7 +148,7 @@ fn provisional_batches_reach_no_node_and_can_be_taken_back() {
     connect(buffer, 0);
     buffer.hear(0, ack(1, 0, Spans::default()));
     let tells_nothing = |message: &ToNode| match message {
-        ToNode::Heartbeat(beat) => beat.watermark_us == 0,
+        ToNode::Heartbeat(beat) => beat.watermark_us == CaptureTime::ZERO,
         other => matches!(other, ToNode::Hello(_)),
     };
     assert!(sent(buffer, 0).iter().all(tells_nothing));
@@ -164,7 +168,7 @@ fn a_live_tap_withholds_a_paused_shards_slices_and_keeps_them_for_the_spool() {
     let paused = ShardAck {
         shard: ShardId(0),
         assigned_version: 1,
-        committed_us: 0,
+        committed_us: CaptureTime::ZERO,
         refused: Spans::default(),
         is_paused: true,
     };
@@ -176,7 +180,7 @@ fn a_live_tap_withholds_a_paused_shards_slices_and_keeps_them_for_the_spool() {
         let messages = sent(buffer, 0);
         let part = data_parts(&messages)[0];
         assert_eq!((part.gaps.is_withheld, part.packets, buffer.counters().pending), (live, packets, 1));
-        buffer.leave_to_other_agent(0);
+        buffer.leave_to_other_agent(CaptureTime::ZERO);
         assert_eq!(buffer.poll_ack().unwrap().status, status);
     }
 }
@@ -186,7 +190,7 @@ fn a_slice_that_no_frame_can_hold_is_dropped_and_leaves_a_gap() {
     let buffer = &mut tap(false);
     let slices = vec![Slice { shard: 0, packets: 7, bytes: vec![0; MAX_FEED_FRAME_BYTES].into() }];
     buffer.push(
-        Batch { from_us: 0, to_us: SECOND, lossy: false, slices, ..Batch::default() },
+        Batch { from_us: CaptureTime::ZERO, to_us: at(1), lossy: false, slices, ..Batch::default() },
         SteadyTime::ZERO,
     );
     connect(buffer, 0);
@@ -194,7 +198,7 @@ fn a_slice_that_no_frame_can_hold_is_dropped_and_leaves_a_gap() {
     let messages = sent(buffer, 0);
     let parts: Vec<_> =
         data_parts(&messages).iter().map(|part| (part.slice.len(), part.gaps.missed.clone())).collect();
-    assert_eq!(parts, [(0, Spans::before(SECOND))]);
+    assert_eq!(parts, [(0, Spans::before(at(1)))]);
     assert_eq!((buffer.counters().dropped, buffer.counters().pending), (7, 0));
 }
 
@@ -207,8 +211,8 @@ fn a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_p
         buffer.hear(0, welcome(took_over));
         buffer.hear(0, ack(1, 0, Spans::default()));
         sent(buffer, 0);
-        let mut refused = Spans::before(3 * SECOND);
-        refused.insert(4 * SECOND..5 * SECOND);
+        let mut refused = Spans::before(at(3));
+        refused.insert(at(4)..at(5));
         buffer.hear(0, ack(assigned_version, 5, refused));
         std::iter::from_fn(|| buffer.poll_ack()).map(|ack| ack.is_doubtful).collect::<Vec<_>>()
     };
@@ -218,9 +222,11 @@ fn a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_p
 }
 
 /// Where the gaps begin in what the node is sent next.
-fn sent_gaps_us(buffer: &mut TapBuffer) -> Vec<u64> {
+fn sent_gaps_us(buffer: &mut TapBuffer) -> Vec<CaptureTime> {
     let messages = sent(buffer, 0);
-    let gaps = data_parts(&messages).into_iter().flat_map(|part| part.gaps.missed.within(0..u64::MAX));
+    let gaps = data_parts(&messages)
+        .into_iter()
+        .flat_map(|part| part.gaps.missed.within(CaptureTime::ZERO..CaptureTime::MAX));
     gaps.map(|gap| gap.start).collect()
 }
 
@@ -233,15 +239,15 @@ fn a_recording_that_began_before_its_tap_was_declared_has_a_gap_there() {
         connect(buffer, 0);
         let mut message = welcome(false);
         if let ToTap::Welcome { from_us, .. } = &mut message {
-            *from_us = 3 * SECOND;
+            *from_us = at(3);
         }
         buffer.hear(0, message);
-        buffer.hear(0, ack(1, position_s, Spans::before(position_s * SECOND)));
+        buffer.hear(0, ack(1, position_s, Spans::before(at(position_s))));
         (!is_read_first).then(|| read(buffer));
         sent_gaps_us(buffer)
     };
-    assert_eq!([gaps(2, 3, true), gaps(2, 3, false)], [[3 * SECOND]; 2]);
-    assert_eq!([gaps(2, 1, true), gaps(2, 1, false)], [[3 * SECOND]; 2], "the shard is not there yet");
+    assert_eq!([gaps(2, 3, true), gaps(2, 3, false)], [[at(3)]; 2]);
+    assert_eq!([gaps(2, 1, true), gaps(2, 1, false)], [[at(3)]; 2], "the shard is not there yet");
     assert!(gaps(3, 3, true).is_empty() && gaps(4, 3, false).is_empty());
 }
 
@@ -255,7 +261,7 @@ fn a_recording_has_no_gap_where_an_abandoned_shard_goes_on() {
             buffer.hear(0, ack(1, 0, Spans::default()));
             sent(buffer, 0);
         }
-        buffer.hear(0, ack(2, 3, Spans::before(3 * SECOND)));
+        buffer.hear(0, ack(2, 3, Spans::before(at(3))));
         assert_eq!(sent_gaps_us(buffer), []);
         assert_eq!(buffer.counters().refused, 2);
     }
@@ -273,7 +279,7 @@ fn a_shard_that_has_gone_back_to_an_older_state_is_fed_again_with_a_gap() {
     let messages = sent(buffer, 1);
     let parts: Vec<_> =
         data_parts(&messages).iter().map(|part| (part.packets, part.gaps.missed.clone())).collect();
-    assert_eq!(parts, [(0, Spans::before(8 * SECOND).clipped(3 * SECOND..u64::MAX)), (1, Spans::default())]);
+    assert_eq!(parts, [(0, Spans::before(at(8)).clipped(at(3)..CaptureTime::MAX)), (1, Spans::default())]);
 
     // The other node was only out of date.
     connect(buffer, 0);
@@ -289,13 +295,12 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
     let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
-    let at = |second| SteadyTime::from_micros(second * SECOND);
+    let steady = SteadyTime::from_secs;
     let push = |buffer: &mut TapBuffer, step, second| {
-        let batch =
-            Batch { from_us: step * SECOND, to_us: (step + 1) * SECOND, lossy: false, ..Batch::default() };
-        buffer.push(batch, at(second));
+        let batch = Batch { from_us: at(step), to_us: at(step + 1), lossy: false, ..Batch::default() };
+        buffer.push(batch, steady(second));
     };
-    let ages_s = |buffer: &mut TapBuffer, second| match buffer.poll_transmit(0, at(second)) {
+    let ages_s = |buffer: &mut TapBuffer, second| match buffer.poll_transmit(0, steady(second)) {
         Some(ToNode::Heartbeat(beat)) => {
             beat.seals.iter().map(|seal| seal.age_us / SECOND).collect::<Vec<_>>()
         }
@@ -305,20 +310,20 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
     push(&mut buffer, 1, 4);
     for second in [10, 20] {
         buffer.handle_connected(0);
-        assert_eq!(buffer.poll_transmit(0, at(second)), Some(ToNode::Hello(hello)));
+        assert_eq!(buffer.poll_transmit(0, steady(second)), Some(ToNode::Hello(hello)));
         assert!(ages_s(&mut buffer, second).is_empty());
         buffer.hear(
             0,
             ToTap::Welcome {
                 took_over: false,
                 has_predecessor: false,
-                given_up_us: 0,
+                given_up_us: CaptureTime::ZERO,
                 was_dark: false,
-                from_us: 0,
+                from_us: CaptureTime::ZERO,
                 until_us: None,
                 nodes: Vec::new(),
                 version: 0,
-                max_lag_us: 0,
+                max_lag_us: Micros::ZERO,
             },
         );
         assert_eq!(ages_s(&mut buffer, second), [second - 1, second - 4]);
@@ -326,14 +331,14 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
     let ack = ShardAck {
         shard: ShardId(0),
         assigned_version: 1,
-        committed_us: 2 * SECOND,
+        committed_us: at(2),
         refused: Spans::default(),
         is_paused: false,
     };
     buffer.hear(0, ToTap::ShardAcks(vec![ack]));
     push(&mut buffer, 2, 24);
     assert_eq!(ages_s(&mut buffer, 24), [0]);
-    assert!(matches!(buffer.poll_transmit(0, at(24)), Some(ToNode::Ask(_))));
+    assert!(matches!(buffer.poll_transmit(0, steady(24)), Some(ToNode::Ask(_))));
 }
 
 #[test]
@@ -344,13 +349,13 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
     {
         for welcomed_after_s in [0, 3, 7] {
             let buffer = &mut tap(true);
-            (buffer.was_busy, buffer.first_frame_us) = (agent, u64::MAX);
+            (buffer.was_busy, buffer.first_frame_us) = (agent, CaptureTime::MAX);
             buffer.handle_connected(0);
             for second in 0..8 {
                 if second == 5 {
-                    buffer.first_frame_us = 5 * SECOND + 7;
+                    buffer.first_frame_us = at(5) + 7 * MICROSECOND;
                 }
-                let (from_us, to_us) = (second * SECOND, (second + 1) * SECOND);
+                let (from_us, to_us) = (at(second), at(second + 1));
                 buffer.push(Batch { from_us, to_us, lossy: false, ..Batch::default() }, SteadyTime::ZERO);
                 if second == welcomed_after_s {
                     let mut message = welcome(took_over);
@@ -363,7 +368,7 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
             }
             buffer.hear(0, ack(1, 0, Spans::default()));
             let messages = sent(buffer, 0);
-            let has_gap = (0..8).map(|second| data_parts(&messages)[0].gaps.missed.contains(second * SECOND));
+            let has_gap = (0..8).map(|second| data_parts(&messages)[0].gaps.missed.contains(at(second)));
             assert!(has_gap.eq((0..8).map(|second| second < until_s)), "{agent} {node} {messages:?}");
         }
     }
@@ -375,7 +380,7 @@ fn a_node_that_returns_long_after_most_have_answered_does_not_bring_back_old_dar
         let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
         let nodes = ["a", "b", "c"].map(|name| NodeAddress { name: name.into(), address: name.into() });
         let buffer = &mut TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30));
-        buffer.first_frame_us = u64::MAX;
+        buffer.first_frame_us = CaptureTime::MAX;
         (0..3).for_each(|node| buffer.handle_connected(node));
         (0..answered).for_each(|node| buffer.hear(node, welcome(true)));
         (0..late_s).for_each(|second| push(buffer, 1000 + second));
@@ -397,13 +402,13 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
         let welcome = ToTap::Welcome {
             took_over: false,
             has_predecessor: false,
-            given_up_us: 0,
+            given_up_us: CaptureTime::ZERO,
             was_dark: false,
-            from_us: 0,
+            from_us: CaptureTime::ZERO,
             until_us: None,
             nodes,
             version,
-            max_lag_us: 0,
+            max_lag_us: Micros::ZERO,
         };
         buffer.hear(node, welcome);
         buffer.nodes()[0].address.clone()

@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crosstap_timing::MILLISECOND;
+
 use super::*;
 use crate::turn::{Ask, MESSAGES_PER_TURN};
 
@@ -18,10 +20,10 @@ fn push_step(buffer: &mut TapBuffer, shards: impl Iterator<Item = u16>, slice_ki
     let bytes = Bytes::from(vec![0; slice_kib << 10]);
     let slices = shards.map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
     let (from_us, to_us) = (buffer.captured_us(), buffer.captured_us() + SECOND);
-    buffer.push(Batch { from_us, to_us, slices, ..Batch::default() }, SteadyTime::from_micros(to_us));
+    buffer.push(Batch { from_us, to_us, slices, ..Batch::default() }, SteadyTime::ZERO + to_us.since_zero());
 }
 
-fn assignment(shards: impl Iterator<Item = u16>, committed_us: u64) -> ToTap {
+fn assignment(shards: impl Iterator<Item = u16>, committed_us: CaptureTime) -> ToTap {
     let ack = |id| ShardAck {
         shard: ShardId(id),
         assigned_version: 1,
@@ -34,7 +36,8 @@ fn assignment(shards: impl Iterator<Item = u16>, committed_us: u64) -> ToTap {
 
 /// What it says about turns and data, after a turn of so many bytes if there is one.
 fn said(buffer: &mut TapBuffer, turn_bytes: Option<u64>) -> Vec<ToNode> {
-    turn_bytes.inspect(|&bytes| buffer.hear(0, ToTap::Turn { turn: Turn::new(bytes), waited_us: 0 }));
+    turn_bytes
+        .inspect(|&bytes| buffer.hear(0, ToTap::Turn { turn: Turn::new(bytes), waited_us: Micros::ZERO }));
     let messages = std::iter::from_fn(|| buffer.poll_transmit(0, SteadyTime::ZERO));
     messages.filter(|message| !matches!(message, ToNode::Hello(_) | ToNode::Heartbeat(_))).collect()
 }
@@ -50,13 +53,13 @@ fn only_ask(buffer: &mut TapBuffer) -> Ask {
 fn a_turn_of_the_size_that_was_asked_for_ends_with_the_step_and_needs_no_further_message() {
     let buffer = &mut tap_of(4);
     push_step(buffer, 1..3, 1);
-    buffer.hear(0, assignment(0..4, 0));
+    buffer.hear(0, assignment(0..4, CaptureTime::ZERO));
     let ask = only_ask(buffer);
     assert!(!ask.has_more && said(buffer, None).is_empty());
     push_step(buffer, 0..4, 1);
     let messages = said(buffer, Some(ask.step_bytes));
     let [ToNode::Data(data), ToNode::Ask(next)] = &messages[..] else { panic!("{messages:?}") };
-    assert_eq!((data.parts.len(), next.from), (4, (SECOND, ShardId(0))));
+    assert_eq!((data.parts.len(), next.from), (4, (at(1), ShardId(0))));
     assert!(matches!(said(buffer, Some(next.step_bytes + 1))[..], [ToNode::Data(_), ToNode::Yield]));
 }
 
@@ -64,7 +67,7 @@ fn a_turn_of_the_size_that_was_asked_for_ends_with_the_step_and_needs_no_further
 fn small_turns_take_a_step_in_the_order_of_its_shards() {
     let buffer = &mut tap_of(12);
     push_step(buffer, 0..12, 64);
-    buffer.hear(0, assignment((0..12).rev(), 0));
+    buffer.hear(0, assignment((0..12).rev(), CaptureTime::ZERO));
     let shards =
         |bytes| Vec::from_iter(data_parts(&said(buffer, Some(bytes))).iter().map(|part| part.shard.0));
     assert_eq!([4 << 16, 0, 1, 2 << 16].map(shards), [vec![0, 1, 2, 3], vec![], vec![4], vec![5, 6]]);
@@ -74,7 +77,7 @@ fn small_turns_take_a_step_in_the_order_of_its_shards() {
 fn a_large_turn_takes_many_sparse_steps_but_not_all() {
     let buffer = &mut tap_of(1);
     (0..100).for_each(|second| push(buffer, second));
-    buffer.hear(0, assignment(0..1, 0));
+    buffer.hear(0, assignment(0..1, CaptureTime::ZERO));
     assert!(only_ask(buffer).has_more);
     let messages = said(buffer, Some(1 << 30));
     assert_eq!(data_parts(&messages).len(), MESSAGES_PER_TURN as usize);
@@ -86,7 +89,7 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
     let parts_of_messages = |slice_kib| {
         let buffer = &mut tap_of(32);
         push_step(buffer, 0..32, slice_kib);
-        buffer.hear(0, assignment(0..32, 0));
+        buffer.hear(0, assignment(0..32, CaptureTime::ZERO));
         let parts = |message| if let ToNode::Data(data) = message { Some(data.parts.len()) } else { None };
         Vec::from_iter(sent(buffer, 0).into_iter().filter_map(parts))
     };
@@ -97,10 +100,10 @@ fn a_step_goes_in_eight_messages_unless_they_would_be_small_or_large() {
 fn a_tap_that_waits_for_a_turn_asks_anew_when_the_node_takes_over_a_shard_that_is_further_back() {
     let buffer = &mut tap_of(2);
     (0..4).for_each(|_| push_step(buffer, 0..2, 1));
-    buffer.hear(0, assignment(0..1, 3 * SECOND));
-    assert_eq!(only_ask(buffer).from, (3 * SECOND, ShardId(0)));
-    buffer.hear(0, assignment(1..2, SECOND));
-    assert_eq!(only_ask(buffer).from, (SECOND, ShardId(1)));
+    buffer.hear(0, assignment(0..1, at(3)));
+    assert_eq!(only_ask(buffer).from, (at(3), ShardId(0)));
+    buffer.hear(0, assignment(1..2, at(1)));
+    assert_eq!(only_ask(buffer).from, (at(1), ShardId(1)));
 }
 
 /// A minute in which a tap makes a step of 64 slices each second.
@@ -125,10 +128,10 @@ impl Minute {
         const SHARDS: u16 = 64;
         let buffer = &mut tap_of(SHARDS);
         let (mut to_node, mut to_tap, mut asked) = (VecDeque::new(), VecDeque::new(), None);
-        let (mut slices, mut free_ms, mut watermark_us) = (0, 0, 0);
+        let (mut slices, mut free_ms, mut watermark_us) = (0, 0, CaptureTime::ZERO);
         for ms in (0..=60_000).step_by(10) {
-            let (now, steps) = (SteadyTime::from_micros(ms * 1000), slices / u64::from(SHARDS));
-            let waited_us = |since_ms| (ms - since_ms + 2 * self.one_way_ms) * 1000;
+            let (now, steps) = (SteadyTime::from_millis(ms), slices / u64::from(SHARDS));
+            let waited_us = |since_ms: u64| (ms - since_ms + 2 * self.one_way_ms) * MILLISECOND;
             let mut answers = Vec::new();
             if ms % self.breaks_every_ms == 0 {
                 connect(buffer, 0);
@@ -152,7 +155,7 @@ impl Minute {
             } else if let Some((_, since_ms)) = asked.filter(|(_, since_ms)| ms == since_ms + 250) {
                 answers.push(ToTap::Wait { waited_us: waited_us(since_ms) });
             }
-            answers.extend((ms % 250 == 0).then(|| assignment(0..SHARDS, steps * SECOND)));
+            answers.extend((ms % 250 == 0).then(|| assignment(0..SHARDS, at(steps))));
             to_tap.extend(answers.into_iter().map(|message| (ms + self.one_way_ms, message)));
             while let Some((_, message)) = to_tap.pop_front_if(|(due_ms, _)| *due_ms <= ms) {
                 buffer.handle_message(0, message, now);
@@ -163,7 +166,7 @@ impl Minute {
                 to_node.push_back((free_ms + self.one_way_ms, message));
             }
         }
-        (60 - watermark_us / SECOND, 60 - slices / u64::from(SHARDS))
+        (60 - watermark_us.since_zero().as_secs(), 60 - slices / u64::from(SHARDS))
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crosstap_packet::{Flags, Segment, Side};
 use crosstap_record::{Fate, Passage, Passages};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::Vantages;
 use super::loss_between::Link;
@@ -21,8 +22,8 @@ pub struct BookedDirection {
     pub packets: u64,
     /// Whether its record has a count of the loss between taps.
     pub counts_loss: bool,
-    /// Packets after this time may follow. `u64::MAX` if none will.
-    pub open_after_us: u64,
+    /// Packets after this time may follow. `CaptureTime::MAX` if none will.
+    pub open_after_us: CaptureTime,
 }
 
 impl Connection {
@@ -68,14 +69,14 @@ struct Moment<'a> {
     sender: &'a HalfConnection,
     ack: Option<SeqNumber>,
     /// The connection's latest packet.
-    last_us: u64,
+    last_us: CaptureTime,
     lag_us: u32,
 }
 
 impl Moment<'_> {
-    fn full_time_us(&self, time_us: ShortTime) -> u64 {
+    fn full_time_us(&self, time_us: ShortTime) -> CaptureTime {
         let age_us = ShortTime::of(self.last_us).offset_from(time_us).max(0);
-        self.last_us.saturating_sub(age_us.cast_unsigned().into())
+        self.last_us.saturating_sub(Micros::from_narrow(age_us.cast_unsigned()))
     }
 
     fn fate(&self, hop @ Hop { up, down, .. }: &Hop, packets: u64) -> Fate {
@@ -150,7 +151,8 @@ impl Vantages {
         if self.link_losses().is_empty() && self.active().all(|vantage| vantage.repeats() == 0) {
             return;
         }
-        let is_flowing = direction.open_after_us.saturating_sub(moment.last_us) <= moment.lag_us.into();
+        let is_flowing =
+            direction.open_after_us.saturating_since(moment.last_us) <= Micros::from_narrow(moment.lag_us);
         let mut losses = self.losses(hops, moment.ack);
         for entry in self.link_losses() {
             if losses.iter().all(|&(link, _)| link != entry.link) {

@@ -7,11 +7,11 @@ use crate::object::Object;
 use crate::state::{Delta, TapChange};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
 use crosstap_protocol::seals::Seal;
-use crosstap_timing::{DEFAULT_BATCH_US, HEARTBEAT_US, MILLISECOND, SECOND, SteadyTime};
+use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, SECOND, SignedMicros};
 
-const MAX_LAG_US: u64 = 30 * SECOND;
+const MAX_LAG_US: Micros = Micros::from_secs(30);
 /// Capture time less this node's own clock.
-const OFFSET_US: u64 = 1_000 * SECOND;
+const OFFSET_US: CaptureTime = CaptureTime::from_secs(1_000);
 
 /// A node that has heard three live taps for 10 s. The last is the one that things happen to.
 struct Listener {
@@ -22,10 +22,10 @@ struct Listener {
     /// Whether the last tap goes on capturing while it is silent.
     is_cut: bool,
     /// The ends of the batches that each tap has yet to tell of, and when it sealed them.
-    untold: [Vec<(u64, SteadyTime)>; 3],
+    untold: [Vec<(CaptureTime, SteadyTime)>; 3],
 }
 
-fn seal(end_us: u64, age_us: u64) -> Seal {
+fn seal(end_us: CaptureTime, age_us: Micros) -> Seal {
     Seal { ends_us: end_us..=end_us, age_us }
 }
 
@@ -64,8 +64,8 @@ impl Listener {
         reports.pop()
     }
 
-    fn give_up_us(&mut self, seconds: u64, late: Option<u64>) -> u64 {
-        self.listen(seconds, late).map_or(0, |report| report.give_up_us)
+    fn give_up_us(&mut self, seconds: u64, late: Option<u64>) -> CaptureTime {
+        self.listen(seconds, late).map_or(CaptureTime::ZERO, |report| report.give_up_us)
     }
 
     fn give_up(&mut self) {
@@ -74,7 +74,7 @@ impl Listener {
     }
 
     /// One heartbeat of the last tap, with no review after it.
-    fn hear(&mut self, watermark_us: u64, seals: Vec<Seal>) {
+    fn hear(&mut self, watermark_us: CaptureTime, seals: Vec<Seal>) {
         self.lags.handle_heartbeat(
             &self.cluster,
             self.now,
@@ -88,25 +88,25 @@ impl Listener {
         self.lags = LagTracker::new(MAX_LAG_US);
         self.lags.wake(self.now);
         self.lags.sync(&self.cluster, self.now);
-        let past = (HEARTBEAT_US..=self.now.as_micros()).step_by(HEARTBEAT_US as usize);
-        self.untold[..2].fill(past.map(|us| (OFFSET_US + us, SteadyTime::from_micros(us))).collect());
+        let past = (1..=self.now.since_zero() / HEARTBEAT_US).map(|beat| beat * HEARTBEAT_US);
+        self.untold[..2].fill(past.map(|us| (OFFSET_US + us, SteadyTime::ZERO + us)).collect());
     }
 
     /// How much of the deadline of a packet has gone by, as `status` counts it.
-    fn counted_us(&self, seen_us: u64) -> u64 {
-        let now = BothClocks { steady: self.now, wall_us: self.present_us() };
+    fn counted_us(&self, seen_us: CaptureTime) -> Micros {
+        let now = BothClocks { steady: self.now, wall_us: self.present_us().as_wall() };
         now.wall_us - self.lags.start_us(seen_us, now)
     }
 
-    fn present_us(&self) -> u64 {
-        OFFSET_US + self.now.as_micros()
+    fn present_us(&self) -> CaptureTime {
+        OFFSET_US + self.now.since_zero()
     }
 }
 
 #[test]
 fn a_silent_tap_is_waited_for_until_max_lag_and_then_not_at_all() {
     let mut node = Listener::new();
-    assert_eq!(node.give_up_us(30, None), 0);
+    assert_eq!(node.give_up_us(30, None), CaptureTime::ZERO);
     assert_eq!(node.give_up_us(1, None), node.present_us());
 }
 
@@ -124,12 +124,12 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
 fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
     let mut node = Listener::new();
     node.lags.handle_closed(node.now, 2, true);
-    assert_eq!(node.give_up_us(2, None), 0);
+    assert_eq!(node.give_up_us(2, None), CaptureTime::ZERO);
     let report = node.listen(2, None).unwrap();
     assert_eq!((report.hung_up, report.give_up_us), (true, node.present_us()));
 
     assert_eq!(node.listen(1, Some(0)), None);
-    assert_eq!(node.give_up_us(20, None), 0);
+    assert_eq!(node.give_up_us(20, None), CaptureTime::ZERO);
 }
 
 #[test]
@@ -137,7 +137,7 @@ fn a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag() {
     let mut node = Listener::new();
     node.lags.handle_closed(node.now, 2, false);
     let report = node.listen(30, None).unwrap();
-    assert_eq!((report.hung_up, report.give_up_us), (true, 0));
+    assert_eq!((report.hung_up, report.give_up_us), (true, CaptureTime::ZERO));
     assert_eq!(node.give_up_us(1, None), node.present_us());
 }
 
@@ -206,7 +206,7 @@ fn a_link_that_times_out_is_no_sign_that_the_agent_is_gone() {
     let mut node = Listener::new();
     node.listen(5, None);
     node.lags.handle_closed(node.now, 2, true);
-    assert_eq!(node.give_up_us(20, None), 0);
+    assert_eq!(node.give_up_us(20, None), CaptureTime::ZERO);
 }
 
 #[test]
@@ -218,16 +218,16 @@ fn a_link_that_times_out_soon_after_a_pause_of_the_node_is_no_sign_either() {
     node.lags.handle_heartbeat(&node.cluster, node.now, 2, queued);
     node.listen(2, None);
     node.lags.handle_closed(node.now, 2, true);
-    assert_eq!(node.give_up_us(20, None), 0);
+    assert_eq!(node.give_up_us(20, None), CaptureTime::ZERO);
 }
 
 #[test]
 fn taps_have_time_to_reconnect_after_a_long_partition() {
     let mut node = Listener::new();
     node.in_touch = false;
-    assert_eq!(node.give_up_us(60, None), 0);
+    assert_eq!(node.give_up_us(60, None), CaptureTime::ZERO);
     node.in_touch = true;
-    assert_eq!(node.give_up_us(2, None), 0);
+    assert_eq!(node.give_up_us(2, None), CaptureTime::ZERO);
     assert_eq!(node.give_up_us(2, None), node.present_us());
 }
 
@@ -250,7 +250,7 @@ fn a_node_that_restarts_after_a_long_outage_waits_all_of_max_lag() {
     node.lags.sync(&node.cluster, node.now);
     // All that it knows of the present is the committed position.
     node.lags.review(&node.cluster, node.now, true);
-    assert_eq!(node.give_up_us(30, None), 0);
+    assert_eq!(node.give_up_us(30, None), CaptureTime::ZERO);
     assert_eq!(node.give_up_us(1, None), node.present_us());
 }
 
@@ -260,14 +260,15 @@ fn a_tap_that_came_back_is_waited_for_although_it_has_not_passed_its_give_up() {
     node.listen(31, None);
     node.give_up();
     node.listen(1, Some(5));
-    assert_eq!(node.give_up_us(24, None), 0);
+    assert_eq!(node.give_up_us(24, None), CaptureTime::ZERO);
     assert_eq!(node.give_up_us(2, None), node.present_us());
 }
 
 #[test]
 fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given_up_on() {
     let mut node = Listener::new();
-    let delay_us = |node: &Listener, second| node.lags.delay_us(OFFSET_US + second * SECOND - 1, node.now);
+    let delay_us =
+        |node: &Listener, second| node.lags.delay_us(OFFSET_US + second * SECOND - MICROSECOND, node.now);
     node.listen(20, None);
     node.listen(5, Some(0));
     assert_eq!(delay_us(&node, 8), 27 * SECOND);
@@ -323,7 +324,12 @@ fn patience_ms(late_s: u64, stall_at_ms: u64) -> u64 {
             let beat = Heartbeat { watermark_us, ..Default::default() };
             node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
         }
-        if node.lags.review(&node.cluster, node.now, true).iter().any(|report| report.give_up_us > 0) {
+        if node
+            .lags
+            .review(&node.cluster, node.now, true)
+            .iter()
+            .any(|report| report.give_up_us > CaptureTime::ZERO)
+        {
             return node.now.saturating_since(stall_at) / MILLISECOND;
         }
     }
@@ -339,13 +345,13 @@ fn long_batches_neither_shorten_the_wait_nor_make_a_tap_look_later_than_it_is() 
 
 /// The last tap's watermark trails by 2 s, and it says `source_delay_us`. Batches are of 2 s. Its agent is paused, and then
 /// stands for a second, as a pipe's does. Returns after how many milliseconds of that a node votes to give it up.
-fn vote_after_pause_ms(source_delay_us: u64, paused_at_ms: u64, pause_ms: u64) -> Option<u64> {
+fn vote_after_pause_ms(source_delay_us: Micros, paused_at_ms: u64, pause_ms: u64) -> Option<u64> {
     vote_after_hold_and_pause_ms(source_delay_us, paused_at_ms, 0, pause_ms)
 }
 
 /// Likewise, but its watermark has stood for `held_ms` when it is paused.
 fn vote_after_hold_and_pause_ms(
-    source_delay_us: u64,
+    source_delay_us: Micros,
     paused_at_ms: u64,
     held_ms: u64,
     pause_ms: u64,
@@ -355,7 +361,7 @@ fn vote_after_hold_and_pause_ms(
     node.cluster.layout.step_us = DEFAULT_BATCH_US;
     node.lags.sync(&node.cluster, node.now);
     let paused_at = node.now + 40 * SECOND + paused_at_ms * MILLISECOND;
-    let (woke_at, mut own_us) = (paused_at + pause_ms * MILLISECOND, 0);
+    let (woke_at, mut own_us) = (paused_at + pause_ms * MILLISECOND, CaptureTime::ZERO);
     while node.now < woke_at + 5 * SECOND {
         node.now += HEARTBEAT_US;
         let watermark_us = node.cluster.layout.floor(node.present_us());
@@ -370,7 +376,12 @@ fn vote_after_hold_and_pause_ms(
             let beat = Heartbeat { watermark_us: own_us, source_delay_us, ..Default::default() };
             node.lags.handle_heartbeat(&node.cluster, node.now, 2, beat);
         }
-        if node.lags.review(&node.cluster, node.now, true).iter().any(|report| report.give_up_us > 0) {
+        if node
+            .lags
+            .review(&node.cluster, node.now, true)
+            .iter()
+            .any(|report| report.give_up_us > CaptureTime::ZERO)
+        {
             return Some(node.now.saturating_since(paused_at) / MILLISECOND);
         }
     }
@@ -381,7 +392,7 @@ fn vote_after_hold_and_pause_ms(
 fn a_tap_whose_source_makes_it_trail_is_waited_for_as_long_as_any_other_and_no_longer() {
     for at_ms in (0..2000).step_by(250) {
         assert_eq!(vote_after_pause_ms(3 * SECOND, at_ms, 29_500), None, "{at_ms}");
-        for source_delay_us in [3 * SECOND, u64::MAX] {
+        for source_delay_us in [3 * SECOND, Micros::MAX] {
             assert_eq!(vote_after_pause_ms(source_delay_us, at_ms, 60_000), Some(patience_ms(0, at_ms)));
         }
     }
@@ -390,8 +401,8 @@ fn a_tap_whose_source_makes_it_trail_is_waited_for_as_long_as_any_other_and_no_l
 /// Waiting longer would cut the busy connections of every other tap.
 #[test]
 fn the_time_for_which_a_tap_has_judged_a_silence_counts_against_max_lag() {
-    assert_eq!(vote_after_hold_and_pause_ms(0, 0, 3000, 20_000), None);
-    let patience_ms = |held_ms| vote_after_hold_and_pause_ms(0, 0, held_ms, 60_000).unwrap();
+    assert_eq!(vote_after_hold_and_pause_ms(Micros::ZERO, 0, 3000, 20_000), None);
+    let patience_ms = |held_ms| vote_after_hold_and_pause_ms(Micros::ZERO, 0, held_ms, 60_000).unwrap();
     assert!((2000..=4000).contains(&(patience_ms(0) - patience_ms(3000))));
 }
 
@@ -403,23 +414,25 @@ fn lag_is_measured_against_the_foremost_right_clock_even_if_most_taps_trail() {
     lags.handle_heartbeat(cluster, *now, 0, Heartbeat { watermark_us, ..Default::default() });
     assert_eq!(lags.typical_watermark_us(cluster), Some(typical_us));
     assert_eq!(lags.front_us(cluster, Some(watermark_us)), Some(watermark_us));
-    assert_eq!(lags.front_us(cluster, Some(watermark_us - 1)), Some(typical_us));
+    assert_eq!(lags.front_us(cluster, Some(watermark_us - MICROSECOND)), Some(typical_us));
 }
 
 /// All nodes are down from the 20th second to the 34th. The taps' batches are of 2 s, and `lag_us` says how long after
 /// its end, in seconds, each is sent. Returns by how many milliseconds the deadline of a packet is then dated early.
-fn early_after_restart_ms(lag_us: fn(u64) -> u64, seen_s: u64) -> i64 {
+fn early_after_restart_ms(lag_us: fn(u64) -> Micros, seen_s: u64) -> i64 {
     let mut cluster = Listener::new().cluster;
     cluster.layout.step_us = DEFAULT_BATCH_US;
-    let sent_us = |end_us: u64| end_us + lag_us(end_us / SECOND);
-    let clocks = |us| BothClocks { steady: SteadyTime::ZERO + us, wall_us: OFFSET_US + us };
-    let run = |from_s, until_s, least_lag_us| {
+    let sent_us = |end_us: Micros| end_us + lag_us(end_us / SECOND);
+    let clocks = |us| BothClocks { steady: SteadyTime::ZERO + us, wall_us: OFFSET_US.as_wall() + us };
+    let run = |from_s: u64, until_s: u64, least_lag_us| {
         let mut lags = LagTracker::new(MAX_LAG_US);
         lags.wake(clocks(from_s * SECOND).steady);
         lags.sync(&cluster, clocks(from_s * SECOND).steady);
         lags.inherit(Dates { least_lag_us, held_us: Vec::new() });
-        for now_us in (from_s * SECOND..until_s * SECOND).step_by(HEARTBEAT_US as usize) {
-            let ends_us = (0..now_us).step_by(DEFAULT_BATCH_US as usize);
+        for now_us in
+            (from_s * SECOND / HEARTBEAT_US..until_s * SECOND / HEARTBEAT_US).map(|beat| beat * HEARTBEAT_US)
+        {
+            let ends_us = (0..now_us.div_ceil(DEFAULT_BATCH_US)).map(|batch| batch * DEFAULT_BATCH_US);
             let sent = ends_us.filter(|&end_us| sent_us(end_us) <= now_us);
             let seals: Vec<_> =
                 sent.map(|end_us| seal(OFFSET_US + end_us, now_us - sent_us(end_us))).collect();
@@ -434,21 +447,21 @@ fn early_after_restart_ms(lag_us: fn(u64) -> u64, seen_s: u64) -> i64 {
     };
     let least_lag_us = run(1, 20, None).renew_dates(OFFSET_US + 2 * SECOND, clocks(20 * SECOND)).least_lag_us;
     let start_us = run(34, 40, least_lag_us).start_us(OFFSET_US + seen_s * SECOND, clocks(40 * SECOND));
-    let true_us = OFFSET_US + sent_us((seen_s * SECOND + 1).next_multiple_of(DEFAULT_BATCH_US));
-    (true_us as i64 - start_us as i64) / MILLISECOND as i64
+    let true_us = OFFSET_US + sent_us((seen_s * SECOND / DEFAULT_BATCH_US + 1) * DEFAULT_BATCH_US);
+    true_us.as_wall().signed_since(start_us).as_millis()
 }
 
 #[test]
 fn a_restart_moves_no_deadline_of_steady_taps() {
     for seen_s in 2..38 {
-        assert_eq!(early_after_restart_ms(|_| 0, seen_s), 0, "{seen_s}");
+        assert_eq!(early_after_restart_ms(|_| Micros::ZERO, seen_s), 0, "{seen_s}");
         assert_eq!(early_after_restart_ms(|_| 130 * MILLISECOND, seen_s), 0, "{seen_s}");
     }
 }
 
 #[test]
 fn a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage() {
-    let early_ms = early_after_restart_ms(|end_s| if end_s == 24 { SECOND } else { 0 }, 23);
+    let early_ms = early_after_restart_ms(|end_s| if end_s == 24 { SECOND } else { Micros::ZERO }, 23);
     assert!(early_ms == 0, "dated {early_ms} ms early");
 }
 
@@ -458,7 +471,7 @@ fn a_stall_is_not_counted_against_what_is_committed_before_the_tap_tells_of_its_
     let stand_us = node.present_us();
     node.listen(25, None);
     node.hear(stand_us, Vec::new());
-    assert_eq!(node.counted_us(stand_us + SECOND), 0);
+    assert_eq!(node.counted_us(stand_us + SECOND), Micros::ZERO);
     // The time counts from the end of the stall, however much later this node hears of that.
     node.listen(12, None);
     node.hear(stand_us + 25 * SECOND, vec![seal(stand_us + 25 * SECOND, 12 * SECOND)]);
@@ -475,7 +488,10 @@ fn nor_is_a_stall_in_which_the_node_restarted() {
     node.listen(15, None);
     assert!(node.counted_us(stand_us - SECOND) > 25 * SECOND);
     node.hear(stand_us, vec![seal(stand_us, 25 * SECOND)]);
-    assert_eq!([stand_us - SECOND, stand_us + SECOND].map(|us| node.counted_us(us)), [25 * SECOND, 0]);
+    assert_eq!(
+        [stand_us - SECOND, stand_us + SECOND].map(|us| node.counted_us(us)),
+        [25 * SECOND, Micros::ZERO]
+    );
 }
 
 #[test]
@@ -484,7 +500,7 @@ fn a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes() {
     let seen_us = node.present_us() + SECOND;
     node.listen(20, None);
     node.listen(1, Some(0));
-    let now = BothClocks { steady: node.now, wall_us: node.present_us() };
+    let now = BothClocks { steady: node.now, wall_us: node.present_us().as_wall() };
     assert!(
         now.wall_us - node.lags.start_us(seen_us, now) > 19 * SECOND,
         "the time of the cut is not counted"
@@ -509,7 +525,7 @@ fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restar
 fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_not() {
     let mut node = Listener::new();
     let stand_us = node.present_us();
-    node.lags.inherit(Dates { least_lag_us: Some(0), held_us: Vec::new() });
+    node.lags.inherit(Dates { least_lag_us: Some(Micros::ZERO), held_us: Vec::new() });
     node.listen(31, None);
     for _ in 0..5 {
         node.give_up();
@@ -517,8 +533,9 @@ fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_n
     }
     // The tap's return changes nothing.
     node.listen(1, Some(0));
-    let counted_s = [-1, 1, 30, 35]
-        .map(|s| node.counted_us(stand_us.wrapping_add_signed(s * SECOND as i64) - 1) / SECOND);
+    let counted_s = [-1, 1, 30, 35].map(|s| {
+        node.counted_us(stand_us.saturating_add_signed(SignedMicros::from_secs(s)) - MICROSECOND) / SECOND
+    });
     assert_eq!(counted_s, [43, 11, 11, 7]);
 }
 
@@ -533,7 +550,7 @@ fn a_restart_after_two_waits_moves_the_deadline_of_neither() {
         node.listen(1, Some(0));
         seen_us
     });
-    let now = BothClocks { steady: node.now, wall_us: node.present_us() };
+    let now = BothClocks { steady: node.now, wall_us: node.present_us().as_wall() };
     let (dates, true_us) =
         (node.lags.renew_dates(stand_us - SECOND, now), seen_us.map(|us| node.counted_us(us)));
     // Its agent is gone after the restart.
@@ -554,7 +571,10 @@ fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_rest
     Arc::make_mut(&mut node.cluster.taps)[2].incarnation = 2;
     node.restart();
     node.listen(1, Some(0));
-    assert_eq!([stand_us - SECOND - 1, stand_us + SECOND].map(|us| node.counted_us(us) / SECOND), [22, 0]);
+    assert_eq!(
+        [stand_us - SECOND - MICROSECOND, stand_us + SECOND].map(|us| node.counted_us(us) / SECOND),
+        [22, 0]
+    );
 }
 
 #[test]
@@ -567,8 +587,8 @@ fn on_a_narrow_link_the_backlog_counts_as_delay_and_early_exports_wait_for_the_w
     }
     node.hear(end_us - SECOND, Vec::new());
     node.hear(end_us, vec![seal(end_us, 8 * SECOND)]);
-    assert_eq!(node.counted_us(end_us - 1), 8 * SECOND);
-    assert_eq!(node.lags.sealed_since_us(end_us - 1, node.now), 0);
+    assert_eq!(node.counted_us(end_us - MICROSECOND), 8 * SECOND);
+    assert_eq!(node.lags.sealed_since_us(end_us - MICROSECOND, node.now), Micros::ZERO);
 }
 
 #[test]
@@ -580,8 +600,8 @@ fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it()
         is_in_a_message.then(|| node.lags.handle_sending(node.now, 2));
         node.hear(end_us - HEARTBEAT_US, Vec::new());
         node.hear(end_us, vec![seal(end_us, 24 * SECOND)]);
-        assert_eq!(node.counted_us(end_us - 1), 24 * SECOND);
-        assert_eq!(node.lags.sealed_since_us(end_us - 1, node.now), 24 * SECOND);
+        assert_eq!(node.counted_us(end_us - MICROSECOND), 24 * SECOND);
+        assert_eq!(node.lags.sealed_since_us(end_us - MICROSECOND, node.now), 24 * SECOND);
     }
 }
 
