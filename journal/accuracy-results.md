@@ -231,3 +231,7 @@ do not expect. Most of crosstap's is [loss that leaves no trace](../docs/record.
 
 `rtt_min_us` is within 10% or 2 ms of the client kernel's minimum for 97.9% of established connections in the worst run. For uploads through a
 queue, `rtt_mean_us` is 16% off the kernel's smoothed RTT with TCP timestamps, and 66% below it without. These are the same at 0209a84.
+
+## The set of 958983f7
+
+Seeds 9711, 9712 and 9703 had 11,134 connections. The error in retransmissions was 316 of 20,780, or 1.5%, and 0.6.0's was 321.

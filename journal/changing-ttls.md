@@ -46,7 +46,8 @@ retransmissions of 3, where 80ce08a3 had 223.
 
 ## What the headers leave open
 A bare repeat with a lower TTL that nothing asked for is a loop's copy or a retransmission on a longer route. When two TTLs at a tap both move
-by one, the new first is the old second. A proxy in one direction only looks like an upstream tap whose retransmissions were lost.
+by one, the new first is the old second. A proxy in one direction only looks like an upstream tap whose retransmissions were lost,
+unless [the receiver's SACKs](last-misreadings.md) contradict that.
 
 ## Cost
 `crates/tcp/src` grew by about 335 lines, so the aim of no more code was missed. The fast path runs 0.9% more instructions, by callgrind on one pass of the

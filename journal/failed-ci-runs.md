@@ -23,6 +23,6 @@ Four of the cluster's tests failed at 90b0ac18, on 32 cores at a load average of
 | `a_dark_mirror_is_missing_…`, `a_mirror_stays_dark_if_its_agent_moves_…` | Chance. The test stamps 5 s of SYNs evenly to hide its own stalls, but another thread's control frames could overtake them. A stall of over 300 ms near the middle then left no 3 s of steady traffic, so the tap was never busy | No control frames go between those SYNs. With a stall of 470 ms put in, these two and a third like them failed in the same words before, and pass now |
 | `loss_a_dead_link_and_delay_show_within_30_s_…` | It holds real processes to a real deadline, and they were starved: its own links had round trips of 0.5 s, and the leader lost its office seven times in 47 s without stepping down | **None.** It passed at a load average of 100, with priority over other work. On one core beside 12 or 40 busy loops, both de6b3e10 and 877ed46c fail it, once each, and with 12 both keep losing their leader |
 
-The last test also failed at b417d51a in another way: the dark tap behind the dead link had no gap. That was [seen once before](restored-checks.md), and its cause is still unknown.
+The last test also failed at b417d51a in another way: the dark tap behind the dead link had no gap. That was [seen once before](restored-checks.md). The test's own links [had stalled](bugs/t1-links-test.md#once-more-in-070).
 
 890fdcf3 failed its lints, every time: a new dependency was missing from `fuzz/Cargo.lock`.

@@ -52,3 +52,6 @@ Five nodes with four workers each, beside 30,000 ordinary packets a second, for 
 
 One pipe's agent read only about 2 M frames a second there. It fell behind, which is a gap, and had not caught up two minutes after the flood.
 The fault test's `one-key-flood` has 2 M SYNs a second for 8 s.
+
+All four were run again with slice format 3 and turns, once each, on 14 cores that they shared with compilers. No node was fenced, all 300 M packets were counted, and one pipe's agent now kept up.
+Every record was in the sink within 22.7, 21.7, 23.1 and 22.3 s of its last packet. The flood's taps began and ended with the other traffic, so their gaps there marked all records, and these runs say nothing of needless marks.

@@ -20,7 +20,7 @@ gate on the lab captures. On new captures of Linux TCP the gate failed: real ret
 
 Listening to every sighting in layers that is no copy gave only 187, since that verdict is what is wrong there.
 
-Two later runs and one that had been kept unread give [the manual's figures](../docs/accuracy.md). No rule had been changed for them, and four cells failed there.
+Two later runs and one that had been kept unread gave the manual's figures of that time. No rule had been changed for them, and four cells failed there.
 By itself the unread run also fails in the spurious retransmissions (17 to 19) and close RTTs of sprayed layers, where marked records count as not close.
 
 ## Originals at a trailing sprayed tap
@@ -36,7 +36,7 @@ scores 1, not 4, and nothing if its vantage skipped bytes. That holds at a spray
 | the score is -8 or less, and the packet is not another vantage's latest | 394,799 | fails in two |
 | **four segments are unclassified or were retransmitted into holes** | 410,871 | passes, with every cell unchanged |
 
-A run that comes so soon that it passes for reordering can still make sprayed taps seem in series. The rule adds 8 lines.
+A run that comes so soon that it passes for reordering was [mended later](last-misreadings.md). The rule adds 8 lines.
 
 ## Memory
 

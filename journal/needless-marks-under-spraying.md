@@ -11,10 +11,10 @@ The machine's load was about 100 on 32 cores, so their relays stalled for up to 
 | 1 | 9711, 9712, 9703 | before any change: the marks in all three cases that were scored. `bytes` grew by 3% |
 | 2 | 9721 to 9723 | after the changes for set 1: five, from three connections |
 | 3 | 9731 to 9733 | after those for set 2: three, from four connections |
-| 4 | 9741 to 9743 | after those for set 3: [seven](../docs/accuracy.md#against-the-last-release) |
+| 4 | 9741 to 9743 | after those for set 3: seven: four of marks, `bytes` behind a mirror (69,561 → 76,761), and `unclassified` and `packets` behind layers |
 
 Sets 1 and 3 passed the whole gate after their own changes. Set 2 had one cell left, which a later change mended. So tracing does not converge: most of these cells have a baseline under ten,
-and allow no further connection. Of set 4 only two cells were traced, which the change for SYNs had spoiled.
+and allow no further connection. Of set 4 only two cells were traced, which the change for SYNs had spoiled. [Three more sets](last-misreadings.md) followed.
 
 ## What was wrong
 

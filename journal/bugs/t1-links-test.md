@@ -23,5 +23,16 @@ failing after its fix. That the last check ran so late that its 30 s missed the 
 ## Once more, in 0.7.0
 
 At b417d51a and a load average of 80, the tap behind the dead link had no gap. The test's own links had held packets for up to 490 ms. A pause of over 300 ms
-ends a tap's steady traffic, and only a tap that has been steady for 3 s can go dark. That is the likely cause; the failure was not reproduced.
+ends a tap's steady traffic, and only a tap that has been steady for 3 s can go dark.
 The faults now begin only once the links' thread has gone 5 s without a stall. The checks are the same.
+
+Stalls that were put into the links' thread reproduce it. The last ended about 1 s before the faults were due. Each row is one run.
+
+| Stalls | Without that wait | With it |
+|---|---|---|
+| 100 ms, then 150 ms | passes | |
+| 450 ms | passes | |
+| 100 ms, then 450 ms | fails at the same assertion, and only the dead link's tap lacks a gap | passes |
+
+One stall in smooth traffic is a dropout, through which a tap stays busy. After a shorter stall it is not ten times the longest pause, so the traffic just seems to have pauses.
+The agent then does as the manual says: a tap that is not busy is never dark. The log of [the earlier failure](../restored-checks.md) was not read.
